@@ -1,0 +1,11 @@
+package dev.weft;
+
+/** Weft refused code or a value that would not behave as in one process. The message gives the cause and the fix. */
+public final class RefusedError extends Error {
+    private static final long serialVersionUID = 1;
+
+    /** Creates the error with a message that gives the class, the cause and the fix. */
+    public RefusedError(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.weft;
+
+import dev.weft.spi.Backends;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** Finds shared objects and starts logical threads. Everything else is plain Java. */
+public final class Weft {
+    private Weft() {}
+
+    /**
+     * The one object of that class and key, made at first use. Keys that contain the same {@code {tag}} live on one
+     * node.
+     */
+    public static <T> T get(Class<T> type, String key) {
+        return Backends.current().get(type, key);
+    }
+
+    /** The key of a shared object. */
+    public static String keyOf(Object shared) {
+        return Backends.current().keyOf(shared);
+    }
+
+    /** Whether the object has been made, and not deleted since. */
+    public static boolean exists(Class<?> type, String key) {
+        return Backends.current().exists(type, key);
+    }
+
+    /** Takes the object's monitor and deletes its state; its next use makes it anew. Returns whether it existed. */
+    public static boolean delete(Class<?> type, String key) {
+        return Backends.current().delete(type, key);
+    }
+
+    /** The keys of all objects of exactly this class, sorted. Objects made or deleted meanwhile may be listed. */
+    public static List<String> keys(Class<?> type) {
+        return Backends.current().keys(type);
+    }
+
+    /** Starts a new logical thread in this process. Under overload it waits. */
+    public static <V> LogicalThread<V> start(Callable<V> task) {
+        return Backends.current().start(null, task);
+    }
+
+    /** As {@link #start(Callable)}, with a name that operators see. */
+    public static <V> LogicalThread<V> start(String name, Callable<V> task) {
+        return Backends.current().start(name, task);
+    }
+
+    /** The calling logical thread, which is the same on every node of a chain. */
+    public static LogicalThread<?> currentThread() {
+        return Backends.current().currentThread();
+    }
+
+    /** The thread with this ID, from any process of the cluster. */
+    public static LogicalThread<?> thread(String id) {
+        return Backends.current().thread(id);
+    }
+
+    /** A number that is larger for each later hold of the object's monitor, which the caller must hold. */
+    public static long fencingToken(Object shared) {
+        return Backends.current().fencingToken(shared);
+    }
+
+    /** The name of the process that runs this line. */
+    public static String nodeName() {
+        return Backends.current().nodeName();
+    }
+}

@@ -1,0 +1,47 @@
+package dev.weft.link;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Writable;
+
+/**
+ * Messages between incarnations: each arrives once, in the order sent on its lane, unless either end is evicted.
+ * Every method and callback runs under the loop lock.
+ *
+ * <p>A message is delivered only once the receiver's view is as new as the sender's was when it sent, and never from an
+ * incarnation that the receiver's view lacks. When this member loses its incarnation, everything queued is dropped.
+ */
+public interface Links {
+    /** Independent streams. An earlier lane never waits behind a later one. */
+    enum Lane {
+        /** Broadcast interrupts and the like: small and rare. */
+        URGENT,
+        THREADS,
+        REPLICATION,
+        OPERATIONS,
+        /** Copying whole shards. */
+        BULK
+    }
+
+    /** Writes the message now and sends it at the end of the batch. The target may be this member, or evicted. */
+    void send(long to, Lane lane, Writable message);
+
+    void handle(Lane lane, Handler handler);
+
+    /** Bytes sent to the peer on that lane and not yet acknowledged. */
+    long backlog(long peer, Lane lane);
+
+    /**
+     * Counts the answers that this member awaits from the peer. While that is above 0, or a message is unacknowledged,
+     * silence is probed, and after 2 s complained of.
+     */
+    void expect(long peer, int change);
+
+    /** How long the peer has been silent while it was being probed; 0 if it is not. */
+    long silenceNanos(long peer);
+
+    /** Takes one lane's messages. */
+    interface Handler {
+        /** The message's bytes are valid only during the call. */
+        void receive(long from, In message);
+    }
+}

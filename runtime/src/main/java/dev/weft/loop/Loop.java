@@ -1,0 +1,42 @@
+package dev.weft.loop;
+
+/**
+ * A process's clock, timers and scheduler, real or simulated.
+ *
+ * <p>All protocol state of a process is guarded by this object's monitor, "the loop lock". Timers, tasks and network
+ * callbacks run holding it; application threads take it with {@code synchronized (loop)}. Nobody blocks, parks or runs
+ * application code while holding it.
+ */
+public interface Loop {
+    /** The monotonic clock. Any thread may read it. */
+    long nanoTime();
+
+    /** Runs the task soon, under the lock. Any thread may call this, without the lock. */
+    void execute(Runnable task);
+
+    /** Runs the task after the delay, under the lock, which the caller holds. Accurate to about a millisecond. */
+    Timer schedule(long delayNanos, Runnable task);
+
+    /**
+     * Runs the task once, under the lock, when the current batch of work ends and before the loop sleeps. This is where
+     * writes are coalesced. Tasks added by such a task run in the same round. The caller holds the lock.
+     */
+    void atBatchEnd(Runnable task);
+
+    /** An unstarted virtual thread on this loop's first-in-first-out scheduler. Any thread may call this. */
+    Thread newThread(Runnable body, Gate gate);
+
+    /** A scheduled task. */
+    interface Timer {
+        /** The caller holds the lock. Does nothing if the task has run. */
+        void cancel();
+    }
+
+    /** Brackets each stretch that a virtual thread spends on a carrier. Called on the carrier, without the lock. */
+    interface Gate {
+        /** False sends the thread to the back of the queue without running it. */
+        boolean tryMount();
+
+        void unmounted();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.weft.membership;
+
+import dev.weft.model.ThreadId;
+import java.util.List;
+
+/** This process's place in the cluster. Every method and callback runs under the loop lock. */
+public interface Membership {
+    /** This member's incarnation, or 0 while it has none. Incarnations are positive and never reused. */
+    long self();
+
+    /** The newest view applied. Before the first join it is empty. */
+    View view();
+
+    /** Whether the lease runs now, by the clock. Without it a member runs no application code and answers nothing. */
+    boolean leased();
+
+    /** Listeners are called in the order they were added. */
+    void listen(Listener listener);
+
+    /** A peer has seen this epoch: fetch it now. */
+    void catchUp(long epoch);
+
+    /** The peer has been unreachable for 2 s. Repeated while that lasts. */
+    void complain(long peer);
+
+    /** The connection to the peer broke. If its process is provably gone, it is evicted without waiting a lease. */
+    void suspect(long peer);
+
+    /** Asks for the thread to be listed in {@link View#condemned}. Retried until it has been. */
+    void condemn(ThreadId thread, String reason);
+
+    /**
+     * Says that every thread that died up to this epoch has stopped here, but for the stuck ones. Retried until heard.
+     * A later report replaces the stuck list, also for the same epoch.
+     */
+    void report(long epoch, List<View.Stuck> stuck);
+
+    /** Hears of changes. */
+    interface Listener {
+        /** This member has a new incarnation, and its first view. */
+        default void joined() {}
+
+        /** A newer view has been applied. Epochs may be skipped. */
+        default void viewChanged(View before, View now) {}
+
+        /** The lease had run out, and runs again under the same incarnation. */
+        default void leaseRegained() {}
+
+        /** The incarnation is over: it was evicted, or had no lease for too long. The member rejoins by itself. */
+        default void expelled(String reason) {}
+    }
+}

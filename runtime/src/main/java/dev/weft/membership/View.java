@@ -1,0 +1,54 @@
+package dev.weft.membership;
+
+import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.placement.ShardMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the controllers have agreed, as of one epoch. Immutable. */
+public interface View {
+    /** Rises with every change. */
+    long epoch();
+
+    /** The newest epoch that evicted a member, condemned a thread or raised a shard's generation. All must report it. */
+    long fenceEpoch();
+
+    /** Threads that died up to this epoch are fenced, so their monitors may be freed. At most {@link #fenceEpoch}. */
+    long stableEpoch();
+
+    Collection<Member> members();
+
+    /** Null if that incarnation is evicted, has left, or joined after this view. */
+    @Nullable
+    Member member(long incarnation);
+
+    /** Words for an error message: a recently evicted incarnation's name and why it went. */
+    String describeGone(long incarnation);
+
+    /** Threads declared dead by request after {@link #stableEpoch}, with the reasons. */
+    Map<ThreadId, String> condemned();
+
+    /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. */
+    List<Stuck> stuck();
+
+    ShardMap shards();
+
+    /** One incarnation of a node or a client. Clients listen too, for interrupts, joins and the fate of threads. */
+    interface Member {
+        long incarnation();
+
+        String name();
+
+        String machine();
+
+        boolean isNode();
+
+        Address address();
+    }
+
+    /** A dead thread that is still in library code, with the hash of each monitor that it holds anywhere. */
+    record Stuck(ThreadId thread, List<Long> monitors) {}
+}

@@ -1,0 +1,130 @@
+package dev.weft.model;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of a shared object: its class, a zero byte, and its key, in UTF-8. The bytes are the object's key in the
+ * store, and the hashes decide where it lives, so both are part of the stored format.
+ */
+public final class Ref implements Writable {
+    public static final int MAX_KEY_BYTES = 4096;
+
+    private final byte[] bytes;
+    private final long hash;
+
+    public Ref(byte[] bytes) {
+        this.bytes = bytes;
+        this.hash = hash(bytes, 0, bytes.length);
+    }
+
+    /** The bytes that all refs of one class start with. */
+    public static byte[] prefix(String type) {
+        return (type + '\0').getBytes(StandardCharsets.UTF_8);
+    }
+
+    public static Ref of(String type, String key) {
+        return of(prefix(type), key);
+    }
+
+    public static Ref of(byte[] prefix, String key) {
+        byte[] text = key.getBytes(StandardCharsets.UTF_8);
+        if (text.length > MAX_KEY_BYTES) {
+            throw new IllegalArgumentException("a key takes at most " + MAX_KEY_BYTES + " bytes, not " + text.length);
+        }
+        // UTF-8 turns half a surrogate pair into '?', which would give two keys one object.
+        if (indexOf(text, '?', 0) >= 0 && !new String(text, StandardCharsets.UTF_8).equals(key)) {
+            throw new IllegalArgumentException("a key must be valid Unicode, and this one has an unpaired surrogate");
+        }
+        byte[] bytes = Arrays.copyOf(prefix, prefix.length + text.length);
+        System.arraycopy(text, 0, bytes, prefix.length, text.length);
+        return new Ref(bytes);
+    }
+
+    public static Ref read(In in) {
+        return new Ref(in.bytes());
+    }
+
+    @Override
+    public void write(Out out) {
+        out.bytes(bytes);
+    }
+
+    public String type() {
+        return new String(bytes, 0, indexOf(bytes, 0, 0), StandardCharsets.UTF_8);
+    }
+
+    public String key() {
+        int from = indexOf(bytes, 0, 0) + 1;
+        return new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8);
+    }
+
+    public boolean startsWith(byte[] prefix) {
+        return bytes.length >= prefix.length && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+    }
+
+    /** Not a copy: callers must not change it. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** The same in every process, and never 0. */
+    public long hash() {
+        return hash;
+    }
+
+    /** Keys with the same first non-empty {@code {tag}} share a shard, whatever their classes. */
+    public int shard(int shards) {
+        int open = indexOf(bytes, '{', 0);
+        int close = open < 0 ? -1 : indexOf(bytes, '}', open);
+        long placed = close > open + 1 ? hash(bytes, open + 1, close) : hash;
+        return (int) Math.unsignedMultiplyHigh(placed, shards);
+    }
+
+    /** The hash of a ref whose bytes are the given range. */
+    public static long hash(byte[] bytes, int from, int to) {
+        In in = new In(bytes, from, to - from);
+        long hash = (long) to - from;
+        while (in.remaining() >= 8) {
+            hash = mix(hash ^ in.i64());
+        }
+        long tail = 0;
+        while (in.remaining() > 0) {
+            tail = tail << 8 | in.u8();
+        }
+        return mix(mix(hash ^ tail)) | 1L << 31;
+    }
+
+    private static long mix(long value) {
+        long mixed = (value ^ value >>> 32) * 0x9E3779B97F4A7C15L;
+        return (mixed ^ mixed >>> 29) * 0xBF58476D1CE4E5B9L;
+    }
+
+    private static int indexOf(byte[] bytes, int wanted, int from) {
+        for (int i = from; i < bytes.length; i++) {
+            if (bytes[i] == wanted) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Ref ref && hash == ref.hash && Arrays.equals(bytes, ref.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(hash);
+    }
+
+    @Override
+    public String toString() {
+        return type() + "[" + key() + "]";
+    }
+}

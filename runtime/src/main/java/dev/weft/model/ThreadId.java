@@ -1,0 +1,36 @@
+package dev.weft.model;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+
+/**
+ * A logical thread's identity on every member.
+ *
+ * @param origin the incarnation that started it
+ * @param number counts that incarnation's threads
+ */
+public record ThreadId(long origin, long number) implements Writable {
+    public static ThreadId read(In in) {
+        return new ThreadId(in.varint(), in.varint());
+    }
+
+    /** Reads what {@link #toString} gives. */
+    public static ThreadId parse(String text) {
+        if (!text.matches("[0-9]{1,18}-[0-9]{1,18}")) {
+            throw new IllegalArgumentException("a thread ID looks like 12-3456, not \"" + text + "\"");
+        }
+        int dash = text.indexOf('-');
+        return new ThreadId(Long.parseLong(text.substring(0, dash)), Long.parseLong(text.substring(dash + 1)));
+    }
+
+    @Override
+    public void write(Out out) {
+        out.varint(origin).varint(number);
+    }
+
+    @Override
+    public String toString() {
+        return origin + "-" + number;
+    }
+}

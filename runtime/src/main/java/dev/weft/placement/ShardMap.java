@@ -1,0 +1,19 @@
+package dev.weft.placement;
+
+/** Where each shard lives. Immutable. */
+public interface ShardMap {
+    /** Fixed when the cluster is made; 0 in the empty view. */
+    int count();
+
+    /** The incarnation to send the shard's calls to, or 0 if it has none now. It may not be serving yet. */
+    long primary(int shard);
+
+    /** The term that the primary writes in, or is about to. No record is ever again written in an earlier one. */
+    int term(int shard);
+
+    /**
+     * Rises whenever service is broken off other than by a clean hand-over. That raises the fence epoch, and nobody
+     * serves the shard until it is stable.
+     */
+    int generation(int shard);
+}

@@ -1,0 +1,55 @@
+package dev.weft.replication;
+
+import dev.weft.model.Ref;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated values of the shards that this node is primary of. Everything runs under the loop lock. */
+public interface Shards {
+    /** A node serves a shard from {@link Listener#serving} until its hand-over, its next generation or expulsion. */
+    boolean serves(int shard);
+
+    /** The term that writes get now. It may rise during service, and then nothing written before is lost. */
+    int term(int shard);
+
+    /** A copy of the newest value written, saved or not. */
+    byte @Nullable [] read(int shard, Ref ref);
+
+    /**
+     * Sets the value, or with null deletes it, and returns the record's stamp. Records are saved in stamp order.
+     * The bytes sent and written follow the difference from the value before.
+     */
+    long write(int shard, Ref ref, byte @Nullable [] value);
+
+    /** The stamp of the shard's newest record. */
+    long written(int shard);
+
+    /**
+     * The highest stamp of that term that is saved, or the term's index 0 if none is. For a term before the present one
+     * this is final: the term's later records are lost for good. Every term is remembered for ever.
+     */
+    long saved(int shard, int term);
+
+    /** Whether so much is unsaved that writers should wait for the next {@link Listener#saved}. */
+    boolean congested(int shard);
+
+    /** Every ref in the shard that starts with the prefix. */
+    List<Ref> refs(int shard, byte[] prefix);
+
+    void listen(Listener listener);
+
+    /** Never called from inside one of the methods above. */
+    interface Listener {
+        /** Service starts, with all that can be read saved. The note is the one from a clean hand-over, if any. */
+        void serving(int shard, byte @Nullable [] note);
+
+        /** {@link Shards#saved} has risen. */
+        void saved(int shard);
+
+        /**
+         * Service ends here, for a planned move. Unless the generation rises, every write so far survives and the next
+         * primary gets the returned note.
+         */
+        byte[] handOver(int shard);
+    }
+}

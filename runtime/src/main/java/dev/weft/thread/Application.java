@@ -1,0 +1,39 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+
+/**
+ * What the thread runtime needs of application code; requests, replies and state are only bytes to it. Called on the
+ * logical thread, without the loop lock. Sets of fields are bit masks, as in {@link Frame}.
+ */
+public interface Application {
+    /** Runs the constructor of {@code frame.ref()}, and calls {@link Frame#bind} before any code can use the body. */
+    Object construct(Frame frame) throws Throwable;
+
+    /** A body with that saved state. Runs no constructor. Throws if this version of the class would misread it. */
+    Object load(Ref ref, byte[] state);
+
+    /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. */
+    byte[] invoke(Frame frame, byte[] request);
+
+    /** The reply that makes the caller throw this. */
+    byte[] failure(Throwable thrown);
+
+    /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
+    byte[] save(Object body);
+
+    /** The state {@code base}, with these fields as the body has them now. */
+    byte[] saveFields(Object body, byte[] base, long fields);
+
+    /** The fields that hold something made for use without a lock, such as an atomic or a concurrent collection. */
+    long concurrentFields(Object body);
+
+    /**
+     * Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. Returns
+     * the fields below which a mutable object was replaced, so that a running method might still refer to the old one.
+     */
+    long restore(Object body, byte[] state, long keep);
+
+    /** Whether an idle body must stay in the heap, because it has something that {@link #load} would not bring back. */
+    boolean mustStay(Object body);
+}

@@ -1,0 +1,95 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread runtime, as woven code and the public API use it. Every method acts for the calling Java thread, which
+ * becomes a logical thread if it is not one, and may throw {@link dev.weft.ThreadFailedError}.
+ */
+public interface Threads {
+    /** The calling thread's innermost frame, or null if it is in no shared object here. Never throws. */
+    @Nullable
+    Frame frame();
+
+    /** Runs the request in a new frame on the object's owner, through {@link Application#invoke}. */
+    byte[] call(Ref target, byte[] request);
+
+    /**
+     * Runs the code in a new frame on this very body, copying nothing: for a lambda or inner object of the body that
+     * another thread runs. Refused if the body is no longer the object's live one here.
+     */
+    <T> T inside(Ref ref, Object body, Function<Frame, T> code);
+
+    /** Takes the object's monitor, wherever it lives. Enters and exits nest. */
+    void enter(Ref ref);
+
+    /** Leaves the monitor; the outermost exit saves. Throws if the state cannot be saved, with the monitor left. */
+    void exit(Ref ref);
+
+    /** {@code Object.wait}; 0 waits without a limit. */
+    void await(Ref ref, long nanos) throws InterruptedException;
+
+    void signal(Ref ref, boolean all);
+
+    boolean holds(Ref ref);
+
+    long fencingToken(Ref ref);
+
+    /** Saves the innermost frame's writes now, as its return would: for the release of a lock that is not a monitor. */
+    void checkpoint();
+
+    /** Keeps the calling Java thread as this logical thread's own here between calls, while the count is above 0. */
+    void pin(int change);
+
+    /** The slow path of a poll, for when {@link dev.weft.loop.Attention#wanted}: yields, or stops a dead thread. */
+    void poll();
+
+    /**
+     * Called before code that the outside could observe, or that reaches memory outside the frame's object. Waits until
+     * every release that this thread has seen is saved. Cheap after the first time in an object.
+     */
+    void expose();
+
+    boolean exists(Ref ref);
+
+    boolean delete(Ref ref);
+
+    List<Ref> refs(String type);
+
+    /** The calling logical thread. */
+    ThreadId current();
+
+    /** Starts a logical thread here. The encoder turns its outcome into bytes if another process joins it. */
+    Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder);
+
+    void interrupt(ThreadId thread);
+
+    boolean isAlive(ThreadId thread);
+
+    /** The outcome of any thread; a limit of {@code Long.MAX_VALUE} is none. */
+    Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException;
+
+    /** How a thread ended, once it has. It has a value, a throwable, or (from another process) the encoder's bytes. */
+    interface Outcome {
+        ThreadId thread();
+
+        boolean isDone();
+
+        /** Waits until it is done. Unlike {@link Threads#join}, works however long ago the thread ended. */
+        void await(long nanos) throws InterruptedException, TimeoutException;
+
+        @Nullable
+        Object value();
+
+        @Nullable
+        Throwable thrown();
+
+        byte @Nullable [] encoded();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.weft.values;
+
+import dev.weft.LogicalThread;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
+/** Turns application values into bytes and back. Safe for many threads. */
+public interface Values {
+    /** Writes the values as one graph, so that what they share stays shared. {@code what} names them in errors. */
+    void write(Out out, @Nullable Object[] values, String what);
+
+    @Nullable
+    Object[] read(In in);
+
+    /** See {@link dev.weft.thread.Application} for these four. */
+    byte[] save(Object body);
+
+    byte[] saveFields(Object body, byte[] base, long fields);
+
+    long concurrentFields(Object body);
+
+    long restore(Object body, byte[] state, long keep);
+
+    /** Fills the fields of a blank body. */
+    void load(Object body, byte[] state);
+
+    /** What the codec must know of shared objects and threads, which travel by reference. */
+    interface References {
+        /** Null if the value is not a shared object. */
+        @Nullable
+        Ref refOf(Object value);
+
+        Object handle(Ref ref);
+
+        LogicalThread<?> thread(ThreadId id);
+
+        /** The bit of {@link dev.weft.thread.Frame#written} that stands for this field of a shared class. */
+        int bit(java.lang.reflect.Field field);
+    }
+}

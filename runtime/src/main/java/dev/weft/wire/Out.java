@@ -1,0 +1,104 @@
+package dev.weft.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing buffer that messages, records and values are written to. Fixed-width numbers are little-endian. */
+public final class Out {
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] bytes;
+    private int size;
+
+    public Out() {
+        this(64);
+    }
+
+    public Out(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public Out u8(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+        return this;
+    }
+
+    public Out bool(boolean value) {
+        return u8(value ? 1 : 0);
+    }
+
+    public Out i32(int value) {
+        reserve(4);
+        INT.set(bytes, size, value);
+        size += 4;
+        return this;
+    }
+
+    public Out i64(long value) {
+        reserve(8);
+        LONG.set(bytes, size, value);
+        size += 8;
+        return this;
+    }
+
+    /** Seven bits a byte; a negative number takes ten. */
+    public Out varint(long value) {
+        reserve(10);
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            bytes[size++] = (byte) (rest | 0x80);
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    public Out raw(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+        return this;
+    }
+
+    /** The length, then the bytes. */
+    public Out bytes(byte[] value) {
+        return varint(value.length).raw(value, 0, value.length);
+    }
+
+    public Out string(String value) {
+        return bytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Overwrites four bytes written earlier, such as a length that was not yet known. */
+    public void setI32(int offset, int value) {
+        INT.set(bytes, offset, value);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
+    /** The backing array, valid until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** Makes room for that many more bytes. */
+    public void reserve(int more) {
+        if (more > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package dev.weft.objects;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** Runs an application in one plain JVM: nothing is woven, copied or saved. */
+public final class Single {
+    private Single() {}
+
+    /** Installs the in-process backend, and returns a loader of the application's classes, unchanged. */
+    public static ClassLoader start(List<Path> jars) {
+        return AppCode.load(jars).loader();
+    }
+}

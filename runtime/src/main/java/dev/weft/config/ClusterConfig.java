@@ -1,0 +1,58 @@
+package dev.weft.config;
+
+import dev.weft.model.Address;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * A cluster's identity, fixed when it is made.
+ *
+ * @param nodes how many nodes must have joined before the shards are first placed
+ */
+public record ClusterConfig(UUID id, List<Address> controllers, int nodes, int shards, Credentials credentials) {
+    public static final int MAX_NODES = 8_192;
+    public static final int MAX_SHARDS = 65_536;
+
+    public ClusterConfig {
+        controllers = List.copyOf(controllers);
+        if (controllers.isEmpty() || Set.copyOf(controllers).size() < controllers.size()) {
+            throw new IllegalArgumentException(
+                    "a cluster needs controllers at different addresses, not " + controllers);
+        }
+        if (nodes < 1 || nodes > MAX_NODES) {
+            throw new IllegalArgumentException("a cluster has 1 to " + MAX_NODES + " nodes, not " + nodes);
+        }
+        if (shards < 1 || shards > MAX_SHARDS) {
+            throw new IllegalArgumentException("a cluster has 1 to " + MAX_SHARDS + " shards, not " + shards);
+        }
+    }
+
+    /** A new cluster with fresh keys. With {@code shards} 0 it has eight for each node, and at least 32. */
+    public static ClusterConfig create(List<Address> controllers, int nodes, int shards) {
+        UUID id = UUID.randomUUID();
+        int count = shards == 0 ? Math.max(32, 8 * nodes) : shards;
+        return new ClusterConfig(id, controllers, nodes, count, Issuer.issue(id, controllers));
+    }
+
+    public static ClusterConfig create(List<Address> controllers, int nodes) {
+        return create(controllers, nodes, 0);
+    }
+
+    /** Whether the folder holds a cluster's files, usable or not. */
+    public static boolean exists(Path dir) {
+        return Files.exists(dir.resolve(ConfigFiles.SETTINGS));
+    }
+
+    /** Throws {@link ConfigException} if a file is missing, damaged or open to other users. */
+    public static ClusterConfig load(Path dir) {
+        return ConfigFiles.load(dir);
+    }
+
+    /** Creates the folder if need be. Throws {@link ConfigException} rather than replace a cluster's files. */
+    public void save(Path dir) {
+        ConfigFiles.save(this, dir);
+    }
+}

@@ -1,0 +1,171 @@
+package dev.weft.config;
+
+import dev.weft.model.Address;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+
+/**
+ * A {@link ClusterConfig} on disk. The settings file has the format's version and every file's checksum. It is written
+ * last, so a folder that has it is complete. Checksums ignore white space, so a copy through an editor still loads.
+ */
+final class ConfigFiles {
+    static final String SETTINGS = "cluster.properties";
+
+    private static final String FORMAT = "1";
+    private static final String SECRET = "cluster.secret";
+    private static final String AUTHORITY = "authority.pem";
+    private static final String CERTIFICATE = "member.pem";
+    private static final String KEY = "member.key";
+    private static final String RECOPY = "; copy it again from the folder where the cluster was made";
+
+    private ConfigFiles() {}
+
+    static void save(ClusterConfig config, Path dir) {
+        if (ClusterConfig.exists(dir)) {
+            throw new ConfigException(dir + " already holds a cluster; choose another folder");
+        }
+        Credentials credentials = config.credentials();
+        String controllers =
+                config.controllers().stream().map(Address::toString).collect(Collectors.joining(","));
+        String settings = String.join(
+                "\n",
+                "# Fixed when the cluster was made. Do not edit.",
+                "format=" + FORMAT,
+                "id=" + config.id(),
+                "controllers=" + controllers,
+                "nodes=" + config.nodes(),
+                "shards=" + config.shards(),
+                "checksum=" + checksum(config.id() + "/" + controllers + "/" + config.nodes() + "/" + config.shards()),
+                "checksum." + SECRET + "=" + checksum(credentials.secretHex()),
+                "checksum." + AUTHORITY + "=" + checksum(credentials.authorityPem()),
+                "checksum." + CERTIFICATE + "=" + checksum(credentials.certificatePem()),
+                "checksum." + KEY + "=" + checksum(credentials.keyPem()));
+        try {
+            Files.createDirectories(dir);
+            write(dir, SECRET, credentials.secretHex());
+            write(dir, AUTHORITY, credentials.authorityPem());
+            write(dir, CERTIFICATE, credentials.certificatePem());
+            write(dir, KEY, credentials.keyPem());
+            write(dir, SETTINGS, settings);
+        } catch (IOException e) {
+            throw new ConfigException("cannot write to " + dir + " (" + e + "); choose a folder that you may write", e);
+        }
+    }
+
+    static ClusterConfig load(Path dir) {
+        Path file = dir.resolve(SETTINGS);
+        if (!Files.exists(file) && (!Files.isDirectory(dir) || Files.isExecutable(dir))) {
+            throw new ConfigException(dir + " holds no cluster (" + SETTINGS + " is missing); give the folder that"
+                    + " `weft init` or `weft cluster up` made");
+        }
+        Properties settings = new Properties();
+        try {
+            settings.load(new StringReader(read(file)));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ConfigException(file + " is damaged" + RECOPY, e);
+        }
+        String format = settings.getProperty("format", "");
+        if (format.matches("[0-9]+") && !format.equals(FORMAT)) {
+            throw new ConfigException(file + " has format " + format + " and this Weft reads format " + FORMAT
+                    + "; use the Weft that made the cluster, or a later one");
+        }
+        String id = settings.getProperty("id", "");
+        String controllers = settings.getProperty("controllers", "");
+        String nodes = settings.getProperty("nodes", "");
+        String shards = settings.getProperty("shards", "");
+        if (format.isEmpty()
+                || !checksum(String.join("/", id, controllers, nodes, shards))
+                        .equals(settings.getProperty("checksum"))) {
+            throw new ConfigException(file + " is damaged or was edited" + RECOPY);
+        }
+        Credentials credentials = new Credentials(
+                readChecked(dir, SECRET, settings),
+                readChecked(dir, AUTHORITY, settings),
+                readChecked(dir, CERTIFICATE, settings),
+                readChecked(dir, KEY, settings));
+        requirePrivate(dir.resolve(SECRET));
+        requirePrivate(dir.resolve(KEY));
+        List<Address> addresses = Arrays.stream(controllers.split(",", -1))
+                .map(address -> Address.parse(address.strip()))
+                .toList();
+        return new ClusterConfig(
+                UUID.fromString(id), addresses, Integer.parseInt(nodes), Integer.parseInt(shards), credentials);
+    }
+
+    /** Private from its creation, and whole or absent after a power cut. */
+    private static void write(Path dir, String name, String text) throws IOException {
+        Path draft = Files.createTempFile(
+                dir, name, ".tmp", PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            ByteBuffer bytes = StandardCharsets.UTF_8.encode(text + "\n");
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+            channel.force(true);
+        }
+        Files.move(draft, dir.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel folder = FileChannel.open(dir)) {
+            folder.force(true);
+        }
+    }
+
+    private static String readChecked(Path dir, String name, Properties settings) {
+        String text = read(dir.resolve(name));
+        if (!checksum(text).equals(settings.getProperty("checksum." + name))) {
+            throw new ConfigException(dir.resolve(name) + " is damaged or belongs to another cluster" + RECOPY);
+        }
+        return text;
+    }
+
+    /** The text without a byte order mark, carriage returns or space around its lines. */
+    private static String read(Path file) {
+        try {
+            String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replace("\uFEFF", "");
+            return text.strip().lines().map(String::strip).collect(Collectors.joining("\n"));
+        } catch (NoSuchFileException e) {
+            throw new ConfigException(file + " is missing" + RECOPY, e);
+        } catch (AccessDeniedException e) {
+            throw new ConfigException(file + " may not be read by this user; run Weft as the file's owner", e);
+        } catch (IOException e) {
+            throw new ConfigException(file + " cannot be read (" + e.getMessage() + ")" + RECOPY, e);
+        }
+    }
+
+    private static void requirePrivate(Path file) {
+        try {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+            if (!PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
+                throw new ConfigException(
+                        file + " is open to other users (" + PosixFilePermissions.toString(permissions)
+                                + "), and whoever reads it can join the cluster; run: chmod 600 " + file);
+            }
+        } catch (IOException e) {
+            throw new ConfigException("cannot read the permissions of " + file + RECOPY, e);
+        }
+    }
+
+    private static String checksum(String text) {
+        CRC32C crc = new CRC32C();
+        crc.update(text.replaceAll("\\s", "").getBytes(StandardCharsets.UTF_8));
+        return HexFormat.of().toHexDigits((int) crc.getValue());
+    }
+}

@@ -1,0 +1,135 @@
+package dev.weft.store;
+
+import dev.weft.model.Ref;
+import dev.weft.wire.Out;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's shard copies. Every method and callback, here and on what it returns, runs under the loop lock and never
+ * waits for the disk.
+ *
+ * <p>Each change shows in memory at once and is appended to one log. It is on disk once {@link #durable} reaches what
+ * {@link #appended} was just after it. A crash keeps a prefix of all the changes, of all shards, in the order made.
+ */
+public interface Store {
+    /** The shards that have a copy here, ascending. */
+    int[] shards();
+
+    @Nullable
+    Copy copy(int shard);
+
+    /** Makes an empty copy with stamp 0 and empty metadata, in place of any that the shard has. */
+    Copy create(int shard);
+
+    /** Forgets the shard's copy, if it has one. A staged copy stays. */
+    void drop(int shard);
+
+    /** Starts to receive a copy, beside the present one and in place of any staged before. A restart discards it. */
+    Staged stage(int shard);
+
+    /** The node's own metadata; empty until set. Not a copy. */
+    byte[] meta();
+
+    void setMeta(byte[] meta);
+
+    /** The log position after the newest change. */
+    long appended();
+
+    /** The log position up to which changes are on disk. All that was found at the start is. */
+    long durable();
+
+    /** So much awaits the disk that writers should wait for {@link Listener#durable}. */
+    boolean congested();
+
+    /** Far more does, as on a stalled disk. The store never refuses, so callers must stop here to bound memory. */
+    boolean full();
+
+    /** Why the disk refuses writes, or null if it does not. The store retries by itself, and loses nothing. */
+    @Nullable
+    String failure();
+
+    /** What was wrong with the files at the start, other than a torn tail. Null if nothing was. */
+    @Nullable
+    Damage damage();
+
+    /** Listeners are called in the order they were added. */
+    void listen(Listener listener);
+
+    /** Never called from inside a call to the store. */
+    interface Listener {
+        /** {@link Store#durable} has risen to this. */
+        void durable(long position);
+    }
+
+    /**
+     * Changes were lost from the log. Other copies, and the node's metadata, may be missing or old too.
+     *
+     * @param shortened copies that are as they were at some earlier moment, metadata included
+     * @param lost shards that had a copy here and now have none
+     */
+    record Damage(List<Integer> shortened, List<Integer> lost) {}
+
+    /** One shard's values. Not to be used once it is dropped or replaced. */
+    interface Copy {
+        /** The stamp of the last change applied. */
+        long stamp();
+
+        /** Not a copy. */
+        byte[] meta();
+
+        void setMeta(byte[] meta);
+
+        /** A copy of the value. */
+        byte @Nullable [] read(Ref ref);
+
+        List<Ref> refs(byte[] prefix);
+
+        /** How many values it has. */
+        long size();
+
+        /** About how many bytes its keys and values take. */
+        long bytes();
+
+        /** Writes the change that would set the value, or with null delete it. Changes nothing itself. */
+        void describe(Ref ref, byte @Nullable [] value, Out change);
+
+        /**
+         * Applies a change that was described against the same value as this copy has, and takes the stamp. A change of
+         * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, and changes nothing.
+         */
+        void apply(long stamp, byte[] change, int offset, int length);
+
+        /** Starts to read the whole copy while changes go on. It holds nothing, so it may just be abandoned. */
+        Scan scan();
+    }
+
+    /**
+     * A copy in chunks. Give a {@link Staged} every chunk, and every change applied to the source after the first
+     * chunk, <em>in the one order in which they were taken and applied</em>.
+     */
+    interface Scan {
+        /** Writes the next chunk, of about that size at most, however large the values. False if it was the last. */
+        boolean next(Out chunk, int maxBytes);
+    }
+
+    /** A copy that is being received. End it with {@link #commit} or {@link #abort}: it holds up compaction. */
+    interface Staged {
+        /** A chunk out of order with the others or with the changes is an IllegalArgumentException. */
+        void install(byte[] chunk, int offset, int length);
+
+        /** As {@link Copy#apply}. A change before the first chunk is ignored, as the chunks include it. */
+        void apply(long stamp, byte[] change, int offset, int length);
+
+        /** The source's stamp as of the last chunk or change. */
+        long stamp();
+
+        /** Whether the last chunk is in. */
+        boolean complete();
+
+        /** Once complete, replaces the shard's copy and its metadata in one step, also across a crash. */
+        Copy commit(byte[] meta);
+
+        void abort();
+    }
+}

@@ -16,6 +16,12 @@ public interface Application {
     /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. */
     byte[] invoke(Frame frame, byte[] request);
 
+    /**
+     * Whether the request is for a synchronized method. The runtime then takes the monitor around {@link #invoke}, so
+     * that the result is copied before the release.
+     */
+    boolean isSynchronized(Ref ref, byte[] request);
+
     /** The reply that makes the caller throw this. */
     byte[] failure(Throwable thrown);
 

@@ -50,6 +50,9 @@ public interface Threads {
     /** The slow path of a poll, for when {@link dev.weft.loop.Attention#wanted}: yields, or stops a dead thread. */
     void poll();
 
+    /** As {@link #poll}, at the start of a handler: throws only once a dead thread may no longer run its handlers. */
+    void pollInHandler();
+
     /**
      * Called before code that the outside could observe, or that reaches memory outside the frame's object. Waits until
      * every release that this thread has seen is saved. Cheap after the first time in an object.

@@ -18,6 +18,7 @@
   <modules>
     <module>api</module>
     <module>runtime</module>
+    <module>controller</module>
   </modules>
 
   <properties>

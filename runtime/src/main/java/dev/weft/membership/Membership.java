@@ -35,6 +35,9 @@ public interface Membership {
      */
     void report(long epoch, List<View.Stuck> stuck);
 
+    /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
+    void place(byte[] report);
+
     /** Hears of changes. */
     interface Listener {
         /** This member has a new incarnation, and its first view. */
@@ -48,5 +51,8 @@ public interface Membership {
 
         /** The incarnation is over: it was evicted, or had no lease for too long. The member rejoins by itself. */
         default void expelled(String reason) {}
+
+        /** The cluster will not have this process, which has stopped asking. The reason names the fix. */
+        default void refused(String reason) {}
     }
 }

@@ -1,0 +1,91 @@
+package dev.weft.membership;
+
+import dev.weft.model.Address;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/**
+ * The cluster as one controller sees it.
+ *
+ * @param whyNotReady empty when every object is served and has all its copies, and every controller has caught up
+ * @param leader the leading controller's index, or -1
+ * @param evictions the most recent ones, oldest first
+ */
+public record ClusterStatus(
+        List<String> whyNotReady,
+        long epoch,
+        long fenceEpoch,
+        long stableEpoch,
+        int leader,
+        List<ControllerInfo> controllers,
+        List<MemberInfo> members,
+        int shards,
+        int shardsServed,
+        int shardsFullyCopied,
+        List<View.Stuck> stuck,
+        List<Departure> evictions)
+        implements Writable {
+
+    public boolean ready() {
+        return whyNotReady.isEmpty();
+    }
+
+    public static ClusterStatus read(In in) {
+        return new ClusterStatus(
+                Codec.list(in, In::string),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.i32(),
+                Codec.list(in, ControllerInfo::read),
+                Codec.list(in, MemberInfo::read),
+                in.count(),
+                in.count(),
+                in.count(),
+                Codec.stuck(in),
+                Codec.list(in, Departure::read));
+    }
+
+    @Override
+    public void write(Out out) {
+        Codec.list(out, whyNotReady, (why, to) -> to.string(why));
+        out.varint(epoch).varint(fenceEpoch).varint(stableEpoch).i32(leader);
+        Codec.list(out, controllers);
+        Codec.list(out, members);
+        out.varint(shards).varint(shardsServed).varint(shardsFullyCopied);
+        Codec.stuck(out, stuck);
+        Codec.list(out, evictions);
+    }
+
+    /** A controller. The machine is empty and the pid 0 if it has not been heard from. */
+    public record ControllerInfo(
+            int index, Address address, String machine, long pid, boolean reachable, boolean caughtUp)
+            implements Writable {
+        static ControllerInfo read(In in) {
+            return new ControllerInfo(in.count(), Codec.address(in), in.string(), in.varint(), in.bool(), in.bool());
+        }
+
+        @Override
+        public void write(Out out) {
+            Codec.address(out.varint(index), address);
+            out.string(machine).varint(pid).bool(reachable).bool(caughtUp);
+        }
+    }
+
+    /** A node or a client. {@code copies} counts every shard that it holds, those that it is primary of included. */
+    public record MemberInfo(
+            long incarnation, Profile profile, long silentMillis, boolean draining, int primaries, int copies)
+            implements Writable {
+        static MemberInfo read(In in) {
+            return new MemberInfo(in.varint(), Profile.read(in), in.varint(), in.bool(), in.count(), in.count());
+        }
+
+        @Override
+        public void write(Out out) {
+            profile.write(out.varint(incarnation));
+            out.varint(silentMillis).bool(draining).varint(primaries).varint(copies);
+        }
+    }
+}

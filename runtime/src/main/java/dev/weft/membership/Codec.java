@@ -1,0 +1,70 @@
+package dev.weft.membership;
+
+import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Encodings that the membership protocol's messages and states share. */
+public final class Codec {
+    private Codec() {}
+
+    public static <T> void list(Out out, Collection<T> items, BiConsumer<T, Out> writer) {
+        out.varint(items.size());
+        for (T item : items) {
+            writer.accept(item, out);
+        }
+    }
+
+    public static void list(Out out, Collection<? extends Writable> items) {
+        list(out, items, Writable::write);
+    }
+
+    public static <T> List<T> list(In in, Function<In, T> reader) {
+        List<T> items = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            items.add(reader.apply(in));
+        }
+        return Collections.unmodifiableList(items);
+    }
+
+    public static void numbers(Out out, Collection<Long> numbers) {
+        list(out, numbers, (number, to) -> to.varint(number));
+    }
+
+    public static List<Long> numbers(In in) {
+        return list(in, In::varint);
+    }
+
+    public static void address(Out out, Address address) {
+        out.string(address.host()).varint(address.port());
+    }
+
+    public static Address address(In in) {
+        return new Address(in.string(), in.count());
+    }
+
+    public static void stuck(Out out, Collection<View.Stuck> threads) {
+        list(out, threads, (stuck, to) -> {
+            stuck.thread().write(to);
+            numbers(to, stuck.monitors());
+        });
+    }
+
+    public static List<View.Stuck> stuck(In in) {
+        return list(in, from -> new View.Stuck(ThreadId.read(from), numbers(from)));
+    }
+
+    public static byte[] bytes(Writable value) {
+        Out out = new Out();
+        value.write(out);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,31 @@
+package dev.weft.membership;
+
+import dev.weft.model.Address;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+
+/**
+ * What a process says of itself when it joins.
+ *
+ * @param name unique among nodes; clients may share one
+ * @param digest identifies the application's code
+ */
+public record Profile(String name, String machine, boolean isNode, Address address, String digest, ProcessId process)
+        implements Writable {
+    public static Profile read(In in) {
+        return new Profile(in.string(), in.string(), in.bool(), Codec.address(in), in.string(), ProcessId.read(in));
+    }
+
+    @Override
+    public void write(Out out) {
+        out.string(name).string(machine).bool(isNode);
+        Codec.address(out, address);
+        process.write(out.string(digest));
+    }
+
+    /** For logs and errors, such as "node n3". */
+    public String title() {
+        return (isNode ? "node " : "client ") + name;
+    }
+}

@@ -1,0 +1,287 @@
+package dev.weft.placement;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+
+/**
+ * One shard's line in the map. Nodes are named by {@link Node#id}. Immutable: each transition returns a changed copy.
+ *
+ * <pre>
+ * recovering   --the primary reports service--&gt;     serving
+ * recovering   --it names a better copy--&gt;          recovering (term + 1)
+ * serving      --the target is ready--&gt;             serving (lineup + 1)
+ * serving      --the successor is ready--&gt;          handing over (term + 1)
+ * handing over --the primary reports service--&gt;     serving
+ * any          --the primary or giver is lost--&gt;    recovering (term + 1, generation + 1)
+ * </pre>
+ */
+public final class Entry {
+    static final Entry UNPLACED = new Entry();
+
+    /** Stands for the epoch that the next commit gives. */
+    private static final long COMING = Long.MAX_VALUE;
+
+    private long revision;
+    private int term;
+    private int settled;
+    private int generation;
+    private long fence;
+    private int lineup;
+    private IntList voters = IntList.of();
+    private IntList target = IntList.of();
+    private int primary = Node.NONE;
+    private int successor = Node.NONE;
+    private int giver = Node.NONE;
+    private boolean whole;
+    private boolean doubted;
+
+    private Entry() {}
+
+    /** How many of that many voters must have a record on disk for it to be saved. */
+    public static int quorum(int voters) {
+        return Math.min(2, voters);
+    }
+
+    /** The epoch of the last change. A report counts only if it was made for the present revision. */
+    public long revision() {
+        return revision;
+    }
+
+    /** Each term has one primary, in one incarnation. */
+    public int term() {
+        return term;
+    }
+
+    /** The last term known to have been served. A copy older than its start cannot be the newest. */
+    public int settled() {
+        return settled;
+    }
+
+    public int generation() {
+        return generation;
+    }
+
+    /** The epoch that last raised the generation. Nobody serves until it is stable. */
+    public long fence() {
+        return fence;
+    }
+
+    /** Counts the changes of {@link #voters}. */
+    public int lineup() {
+        return lineup;
+    }
+
+    /** The nodes whose copies count, live or not. Every saved record is on a {@link #quorum} of them. */
+    public IntList voters() {
+        return voters;
+    }
+
+    /** The voters to change to, which include the primary. Empty if no change is under way. */
+    public IntList target() {
+        return target;
+    }
+
+    public int primary() {
+        return primary;
+    }
+
+    /** The voter to hand over to once it has caught up. */
+    public int successor() {
+        return successor;
+    }
+
+    /** The last term's primary, while it hands over. */
+    public int giver() {
+        return giver;
+    }
+
+    /** Whether every voter has caught up. */
+    public boolean whole() {
+        return whole;
+    }
+
+    /** Whether the controllers had forgotten something, so that recovery must hear every voter. */
+    public boolean doubted() {
+        return doubted;
+    }
+
+    public boolean serving() {
+        return primary != Node.NONE && settled == term;
+    }
+
+    /** Whether the node has a copy, or is being given one. */
+    public boolean involves(int node) {
+        return voters.contains(node) || target.contains(node);
+    }
+
+    /** Whether no move of a copy or of the primary is under way. */
+    public boolean still() {
+        return target.isEmpty() && successor == Node.NONE && giver == Node.NONE;
+    }
+
+    Entry withVoters(IntList nodes) {
+        Entry next = cancelled();
+        next.voters = nodes;
+        next.lineup++;
+        return next;
+    }
+
+    Entry withTarget(IntList nodes) {
+        Entry next = cancelled();
+        next.target = nodes;
+        return next;
+    }
+
+    Entry withSuccessor(int node) {
+        Entry next = cancelled();
+        next.successor = node;
+        return next;
+    }
+
+    Entry withWhole(boolean caughtUp) {
+        Entry next = copy();
+        next.whole = caughtUp;
+        return next;
+    }
+
+    Entry cancelled() {
+        Entry next = copy();
+        next.target = IntList.of();
+        next.successor = Node.NONE;
+        return next;
+    }
+
+    Entry ledBy(int node) {
+        Entry next = cancelled();
+        next.term++;
+        next.primary = node;
+        next.giver = Node.NONE;
+        return next;
+    }
+
+    Entry handedOver() {
+        Entry next = ledBy(successor);
+        next.giver = primary;
+        return next;
+    }
+
+    Entry served() {
+        Entry next = copy();
+        next.settled = term;
+        next.giver = Node.NONE;
+        next.doubted = false;
+        return next;
+    }
+
+    Entry brokenOff() {
+        Entry next = ledBy(Node.NONE);
+        next.generation++;
+        next.fence = COMING;
+        next.whole = false;
+        return next;
+    }
+
+    /** Goes on above what a node remembers. */
+    Entry reminded(History.Line line, IntList itsVoters) {
+        Entry next = copy();
+        next.term = Math.max(term, line.term());
+        next.settled = Math.max(settled, line.settled());
+        next.generation = Math.max(generation, line.generation());
+        next.doubted = true;
+        if (line.lineup() > lineup) {
+            next.lineup = line.lineup();
+            next.voters = itsVoters;
+        }
+        return next.brokenOff();
+    }
+
+    /** Starts again from the newest copy that these nodes have, however old. */
+    Entry salvaged(IntList nodes) {
+        Entry next = withVoters(nodes).brokenOff();
+        next.settled = 0;
+        next.doubted = true;
+        return next;
+    }
+
+    boolean uncommitted() {
+        return revision == COMING;
+    }
+
+    Entry at(long epoch) {
+        Entry next = copy();
+        next.revision = epoch;
+        next.fence = Math.min(fence, epoch);
+        return next;
+    }
+
+    private Entry copy() {
+        Entry next = new Entry();
+        next.revision = COMING;
+        next.term = term;
+        next.settled = settled;
+        next.generation = generation;
+        next.fence = fence;
+        next.lineup = lineup;
+        next.voters = voters;
+        next.target = target;
+        next.primary = primary;
+        next.successor = successor;
+        next.giver = giver;
+        next.whole = whole;
+        next.doubted = doubted;
+        return next;
+    }
+
+    static Entry read(In in) {
+        Entry entry = new Entry();
+        entry.revision = in.varint();
+        entry.term = in.count();
+        entry.settled = in.count();
+        entry.generation = in.count();
+        entry.fence = in.varint();
+        entry.lineup = in.count();
+        entry.voters = readNodes(in);
+        entry.target = readNodes(in);
+        entry.primary = in.count() - 1;
+        entry.successor = in.count() - 1;
+        entry.giver = in.count() - 1;
+        entry.whole = in.bool();
+        entry.doubted = in.bool();
+        return entry;
+    }
+
+    void write(Out out) {
+        out.varint(revision)
+                .varint(term)
+                .varint(settled)
+                .varint(generation)
+                .varint(fence)
+                .varint(lineup);
+        writeNodes(voters, out);
+        writeNodes(target, out);
+        out.varint(primary + 1L)
+                .varint(successor + 1L)
+                .varint(giver + 1L)
+                .bool(whole)
+                .bool(doubted);
+    }
+
+    private static IntList readNodes(In in) {
+        int[] nodes = new int[in.u8()];
+        Arrays.setAll(nodes, i -> in.count());
+        return IntList.of(nodes);
+    }
+
+    private static void writeNodes(IntList nodes, Out out) {
+        out.u8(nodes.size());
+        nodes.forEach(out::varint);
+    }
+
+    @Override
+    public String toString() {
+        return "term " + term + (serving() ? " served by " : " led by ") + primary + ", voters " + voters
+                + (still() ? "" : ", target " + target + ", successor " + successor + ", giver " + giver);
+    }
+}

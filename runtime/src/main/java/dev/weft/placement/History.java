@@ -1,0 +1,70 @@
+package dev.weft.placement;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What a joining node tells the placer.
+ *
+ * @param since its {@link Node#since} if this process has been a member before, otherwise 0
+ * @param lines the last that it saw of each shard that it ever had a copy of. For a copy that has moved on, this points
+ *     to where it went
+ */
+public record History(long since, List<Line> lines) implements Writable {
+    private static final int VERSION = 1;
+
+    /** The parts of an {@link Entry} that must never go back. Nodes are named, as ids are forgotten with the map. */
+    public record Line(int shard, int term, int settled, int generation, int lineup, List<String> voters) {
+        public static Line of(int shard, Layout layout) {
+            Entry entry = layout.entry(shard);
+            List<String> voters = entry.voters()
+                    .intStream()
+                    .mapToObj(node -> layout.nodes().get(node).name())
+                    .toList();
+            return new Line(shard, entry.term(), entry.settled(), entry.generation(), entry.lineup(), voters);
+        }
+
+        /** Whether this proves that the controllers have forgotten something. */
+        public boolean newerThan(Entry entry) {
+            return term > entry.term() || lineup > entry.lineup() || generation > entry.generation();
+        }
+    }
+
+    public static History read(In in) {
+        int version = in.u8();
+        if (version != VERSION) {
+            throw new IllegalArgumentException(
+                    "a node's history has format " + version + ", but this Weft reads " + VERSION);
+        }
+        long since = in.varint();
+        List<Line> lines = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            lines.add(new Line(in.count(), in.count(), in.count(), in.count(), in.count(), readNames(in)));
+        }
+        return new History(since, lines);
+    }
+
+    private static List<String> readNames(In in) {
+        String[] names = new String[in.u8()];
+        Arrays.setAll(names, i -> in.string());
+        return List.of(names);
+    }
+
+    @Override
+    public void write(Out out) {
+        out.u8(VERSION).varint(since).varint(lines.size());
+        for (Line line : lines) {
+            out.varint(line.shard)
+                    .varint(line.term)
+                    .varint(line.settled)
+                    .varint(line.generation)
+                    .varint(line.lineup);
+            out.u8(line.voters.size());
+            line.voters.forEach(out::string);
+        }
+    }
+}

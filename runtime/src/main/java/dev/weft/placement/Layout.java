@@ -1,0 +1,119 @@
+package dev.weft.placement;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+
+/** The whole shard map as of one epoch. Immutable; successive layouts share the lines that did not change. */
+public final class Layout implements ShardMap {
+    public static final Layout EMPTY = new Layout(new Node[0], new Entry[0]);
+
+    private static final int VERSION = 1;
+
+    private final Node[] nodes;
+    private final Entry[] entries;
+
+    Layout(Node[] nodes, Entry[] entries) {
+        this.nodes = nodes;
+        this.entries = entries;
+    }
+
+    /** How many shards a node keeps a copy of, and how many of those it leads. */
+    public record Load(int copies, int primaries) {}
+
+    @Override
+    public int count() {
+        return entries.length;
+    }
+
+    @Override
+    public long primary(int shard) {
+        return incarnation(entries[shard].primary());
+    }
+
+    @Override
+    public int term(int shard) {
+        return entries[shard].term();
+    }
+
+    @Override
+    public int generation(int shard) {
+        return entries[shard].generation();
+    }
+
+    public Entry entry(int shard) {
+        return entries[shard];
+    }
+
+    /** Every node that ever joined, by id. */
+    public List<Node> nodes() {
+        return Collections.unmodifiableList(Arrays.asList(nodes));
+    }
+
+    /** 0 for a node that is not a member, and for {@link Node#NONE}. */
+    public long incarnation(int node) {
+        return node == Node.NONE ? 0 : nodes[node].incarnation();
+    }
+
+    /** By node id. */
+    public List<Load> loads() {
+        int[] copies = new int[nodes.length];
+        int[] primaries = new int[nodes.length];
+        for (Entry entry : entries) {
+            entry.voters().forEach((int node) -> copies[node]++);
+            if (entry.primary() != Node.NONE) {
+                primaries[entry.primary()]++;
+            }
+        }
+        return Arrays.stream(nodes)
+                .map(node -> new Load(copies[node.id()], primaries[node.id()]))
+                .toList();
+    }
+
+    /** Writes what changed after that epoch; with 0, everything. */
+    public void writeSince(long epoch, Out out) {
+        out.u8(VERSION).varint(nodes.length).varint(entries.length);
+        writeChanged(nodes, Node::revision, Node::write, epoch, out);
+        writeChanged(entries, Entry::revision, Entry::write, epoch, out);
+    }
+
+    /** Reads what {@link #writeSince} wrote for this layout's epoch or an earlier one. */
+    public Layout updated(In in) {
+        int version = in.u8();
+        if (version != VERSION) {
+            throw new IllegalArgumentException(
+                    "the shard map has format " + version + ", but this Weft reads " + VERSION);
+        }
+        int nodeCount = in.count();
+        int shards = in.count();
+        Entry[] known = entries.length == shards
+                ? entries
+                : Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new);
+        Node[] newNodes = readChanged(nodes, nodeCount, id -> Node.read(id, in), in);
+        return new Layout(newNodes, readChanged(known, shards, shard -> Entry.read(in), in));
+    }
+
+    private static <T> void writeChanged(
+            T[] lines, ToLongFunction<T> revision, BiConsumer<T, Out> writer, long epoch, Out out) {
+        for (int i = 0; i < lines.length; i++) {
+            if (revision.applyAsLong(lines[i]) > epoch) {
+                writer.accept(lines[i], out.varint(i + 1L));
+            }
+        }
+        out.varint(0);
+    }
+
+    private static <T> T[] readChanged(T[] before, int length, IntFunction<T> reader, In in) {
+        int next = in.count();
+        T[] lines = next == 0 ? before : Arrays.copyOf(before, length);
+        for (; next != 0; next = in.count()) {
+            lines[next - 1] = reader.apply(next - 1);
+        }
+        return lines;
+    }
+}

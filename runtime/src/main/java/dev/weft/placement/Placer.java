@@ -1,0 +1,292 @@
+package dev.weft.placement;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The shard map's state machine. Events change a draft, and {@link #commit} plans the next moves and publishes it. The
+ * same calls give the same map on every controller. {@link Entry} lists a shard's states.
+ */
+public final class Placer {
+    private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
+
+    private final int firstNodes;
+    private final List<Node> nodes;
+    private final Entry[] entries;
+    private final Map<String, Integer> byName = new HashMap<>();
+    private final Map<Long, Integer> byIncarnation = new HashMap<>();
+    private Layout layout;
+    private boolean changed;
+
+    /** What a commit did. */
+    public enum Outcome {
+        UNCHANGED,
+        CHANGED,
+        /** A generation rose, so the epoch must be a fence epoch. */
+        FENCED
+    }
+
+    /** The shards are first placed once {@code firstNodes} nodes are members. */
+    public Placer(int shards, int firstNodes) {
+        this(new Layout(new Node[0], Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new)), firstNodes);
+    }
+
+    private Placer(Layout layout, int firstNodes) {
+        this.layout = layout;
+        this.firstNodes = firstNodes;
+        nodes = new ArrayList<>(layout.nodes());
+        entries = new Entry[layout.count()];
+        Arrays.setAll(entries, layout::entry);
+        for (Node node : nodes) {
+            byName.put(node.name(), node.id());
+            if (node.live()) {
+                byIncarnation.put(node.incarnation(), node.id());
+            }
+        }
+    }
+
+    public static Placer read(In in) {
+        return new Placer(Layout.EMPTY.updated(in), in.count());
+    }
+
+    /** Writes the state as of the last commit. */
+    public void write(Out out) {
+        layout.writeSince(0, out);
+        out.varint(firstNodes);
+    }
+
+    /** The map as of the last commit. */
+    public Layout layout() {
+        return layout;
+    }
+
+    /** Join bytes that cannot be read are an IllegalArgumentException, and change nothing. */
+    public void joined(long incarnation, String name, String machine, byte[] joinBytes) {
+        History history = joinBytes.length == 0 ? new History(0, List.of()) : History.read(new In(joinBytes));
+        if (history.lines().stream().anyMatch(line -> line.shard() >= entries.length)) {
+            throw new IllegalArgumentException("node " + name + " has data from a cluster of more than "
+                    + entries.length + " shards: restore the cluster's original shard count");
+        }
+        int id = idOf(name);
+        evicted(nodes.get(id).incarnation());
+        boolean sameProcess =
+                history.since() != 0 && history.since() == nodes.get(id).since();
+        set(nodes.get(id).joined(machine, incarnation, sameProcess ? history.since() : incarnation));
+        byIncarnation.put(incarnation, id);
+        for (History.Line line : history.lines()) {
+            Entry entry = entries[line.shard()];
+            if (line.newerThan(entry)) {
+                IntList voters = IntImmutableList.toList(line.voters().stream().mapToInt(this::idOf));
+                set(line.shard(), entry.reminded(line, voters));
+            } else if (line.term() == entry.term() && entry.primary() != Node.NONE && !entry.serving()) {
+                set(line.shard(), entry.brokenOff()); // the node may know this number from a forgotten term
+            }
+        }
+        for (int shard = 0; shard < entries.length; shard++) {
+            Entry entry = entries[shard];
+            if (!entry.target().isEmpty() && entry.voters().contains(id)) {
+                set(shard, entry.cancelled()); // it was planned around this voter's absence
+            }
+        }
+    }
+
+    /** The incarnation was evicted, or left. */
+    public void evicted(long incarnation) {
+        Integer known = byIncarnation.remove(incarnation);
+        if (known == null) {
+            return;
+        }
+        int id = known;
+        set(nodes.get(id).gone());
+        for (int shard = 0; shard < entries.length; shard++) {
+            Entry entry = entries[shard];
+            if (entry.primary() == id || entry.giver() == id) {
+                set(shard, entry.brokenOff());
+            } else if (entry.involves(id)) {
+                set(
+                        shard,
+                        entry.cancelled()
+                                .withWhole(entry.whole() && !entry.voters().contains(id)));
+            }
+        }
+    }
+
+    /** Takes a node's {@link Report}s. Those that are late, repeated or unreadable change nothing. */
+    public void reported(long incarnation, byte[] reports) {
+        Integer from = byIncarnation.get(incarnation);
+        In in = new In(reports);
+        try {
+            while (from != null && in.remaining() > 0) {
+                Report report = Report.read(in);
+                if (report.shard() < entries.length && report.node() < nodes.size()) {
+                    apply(from, report);
+                }
+            }
+        } catch (IllegalArgumentException e) {
+            LOG.warn("Ignoring a shard report from incarnation {}: {}", incarnation, e.getMessage());
+        }
+    }
+
+    private void apply(int from, Report report) {
+        Entry entry = entries[report.shard()];
+        int entitled = report.kind() == Report.Kind.HAND_OVER_STUCK ? entry.giver() : entry.primary();
+        if (report.revision() != entry.revision() || from != entitled) {
+            return;
+        }
+        set(
+                report.shard(),
+                switch (report.kind()) {
+                    case SERVING -> entry.served();
+                    case WHOLE -> entry.served().withWhole(true);
+                    case BETTER_COPY -> entry.ledBy(canLead(entry, report.node()) ? report.node() : from);
+                    case MOVE_READY -> moved(entry);
+                    case MOVE_STUCK -> entry.cancelled();
+                    case HAND_OVER_STUCK -> entry.brokenOff().ledBy(from);
+                });
+    }
+
+    private boolean canLead(Entry entry, int node) {
+        return entry.voters().contains(node) && nodes.get(node).live();
+    }
+
+    private static Entry moved(Entry entry) {
+        if (entry.successor() != Node.NONE) {
+            return entry.handedOver();
+        }
+        return entry.target().isEmpty() ? entry : entry.withVoters(entry.target());
+    }
+
+    /** Starts or ends the moving of all copies off a node. It lasts across the node's restarts. False if it is unknown. */
+    public boolean drain(String name, boolean on) {
+        Integer id = byName.get(name);
+        if (id != null) {
+            set(nodes.get(id).draining(on));
+        }
+        return id != null;
+    }
+
+    /**
+     * Lets each shard that is not served go on from the newest copy on a live node, or empty if there is none. Saved
+     * writes may be lost. Returns how many shards that is.
+     */
+    public int acceptDataLoss() {
+        int salvaged = placed() ? new Planner(nodes, entries, this::set).salvage() : 0;
+        LOG.warn("By an operator's command, {} shards go on from whatever copies are left", salvaged);
+        return salvaged;
+    }
+
+    /** Publishes the events since the last commit as that epoch, which is higher than any published before. */
+    public Outcome commit(long epoch) {
+        if (!changed) {
+            return Outcome.UNCHANGED;
+        }
+        if (placed()) {
+            new Planner(nodes, entries, this::set).plan();
+        } else if (nodes.stream().filter(Node::open).count() >= Math.max(1, firstNodes)) {
+            Ring.place(nodes.stream().filter(Node::open).toList(), entries);
+        }
+        boolean fenced = false;
+        for (int shard = 0; shard < entries.length; shard++) {
+            if (entries[shard].uncommitted()) {
+                entries[shard] = entries[shard].at(epoch);
+                fenced |= entries[shard].fence() == epoch;
+            }
+        }
+        nodes.replaceAll(node -> node.revision() == 0 ? node.at(epoch) : node);
+        layout = new Layout(nodes.toArray(Node[]::new), entries.clone());
+        changed = false;
+        return fenced ? Outcome.FENCED : Outcome.CHANGED;
+    }
+
+    /** Whether every shard is served, a hand-over's pause aside, and has all its copies. */
+    public boolean ready() {
+        return whyNotReady() == null;
+    }
+
+    /** Null if it is {@link #ready}. */
+    public @Nullable String whyNotReady() {
+        if (!placed()) {
+            return byIncarnation.size() + " of the first " + firstNodes + " nodes have joined";
+        }
+        int wanted = Planner.copiesWanted(nodes);
+        int unserved = 0;
+        int lacking = 0;
+        for (Entry entry : entries) {
+            if (!entry.serving() && entry.giver() == Node.NONE) {
+                unserved++;
+            } else if (!entry.whole() || entry.voters().size() < wanted) {
+                lacking++;
+            }
+        }
+        if (unserved + lacking == 0) {
+            return null;
+        }
+        List<String> absent = nodes.stream()
+                .filter(node -> !node.live() && !node.draining())
+                .map(Node::name)
+                .limit(10)
+                .toList();
+        return "of " + entries.length + " shards, " + unserved + " are not served and " + lacking + " lack a copy"
+                + (absent.isEmpty() ? "" : "; absent nodes: " + String.join(", ", absent));
+    }
+
+    /** Whether it is {@link #ready}, and nothing is left to move. */
+    public boolean balanced() {
+        return ready() && Arrays.stream(entries).allMatch(Entry::still);
+    }
+
+    /** Whether the node is being drained and has nothing left, so that it can be stopped. */
+    public boolean drained(String name) {
+        Integer id = byName.get(name);
+        return id != null
+                && nodes.get(id).draining()
+                && Arrays.stream(entries).noneMatch(entry -> entry.involves((int) id));
+    }
+
+    /** Whether evicting the incarnation would leave some shard with fewer than two live copies. */
+    public boolean critical(long incarnation) {
+        Integer id = byIncarnation.get(incarnation);
+        return id != null
+                && Arrays.stream(entries)
+                        .map(Entry::voters)
+                        .anyMatch(voters -> voters.contains((int) id)
+                                && voters.intStream()
+                                                .filter(voter ->
+                                                        nodes.get(voter).live())
+                                                .count()
+                                        <= 2);
+    }
+
+    /** Once any shard has had voters, a shard without is one whose nodes are yet to return, not a new one. */
+    private boolean placed() {
+        return Arrays.stream(entries).anyMatch(entry -> entry.lineup() > 0);
+    }
+
+    private int idOf(String name) {
+        return byName.computeIfAbsent(name, _ -> {
+            nodes.add(new Node(nodes.size(), name, "", 0, 0, false, 0));
+            return nodes.size() - 1;
+        });
+    }
+
+    private void set(Node node) {
+        nodes.set(node.id(), node);
+        changed = true;
+    }
+
+    private void set(int shard, Entry entry) {
+        entries[shard] = entry;
+        changed = true;
+    }
+}

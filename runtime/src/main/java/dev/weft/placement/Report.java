@@ -1,0 +1,45 @@
+package dev.weft.placement;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+
+/**
+ * A node's news of one shard. A message to the placer is any number of these.
+ *
+ * @param revision the {@link Entry#revision} that the news is about
+ * @param node for {@link Kind#BETTER_COPY}, who has it; otherwise {@link Node#NONE}
+ */
+public record Report(int shard, long revision, Kind kind, int node) implements Writable {
+    /** All but the last come from the primary. The order is part of the wire format. */
+    public enum Kind {
+        /** It serves. */
+        SERVING,
+        /** It serves, and every voter has caught up. */
+        WHOLE,
+        /** It will never write in this term, as another voter has more. */
+        BETTER_COPY,
+        /** The target's quorum has, and will have, all that is saved; or the successor has caught up. */
+        MOVE_READY,
+        /** The move makes no progress. */
+        MOVE_STUCK,
+        /** From the giver: the new primary has not taken over in time. */
+        HAND_OVER_STUCK
+    }
+
+    static Report read(In in) {
+        int shard = in.count();
+        long revision = in.varint();
+        int kind = in.u8();
+        if (kind >= Kind.values().length) {
+            throw new IllegalArgumentException("malformed input: a shard report of kind " + kind);
+        }
+        return new Report(shard, revision, Kind.values()[kind], in.count() - 1);
+    }
+
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public void write(Out out) {
+        out.varint(shard).varint(revision).u8(kind.ordinal()).varint(node + 1L);
+    }
+}

@@ -26,6 +26,14 @@ public interface Loop {
     /** An unstarted virtual thread on this loop's first-in-first-out scheduler. Any thread may call this. */
     Thread newThread(Runnable body, Gate gate);
 
+    /** Whether the calling thread has used up its time slice, and should yield. Needs no lock. */
+    default boolean sliceUsed() {
+        return false;
+    }
+
+    /** Runs a pre-empted thread soon, because it has just been interrupted or stopped. Needs no lock. */
+    default void hurry(Thread thread) {}
+
     /** A scheduled task. */
     interface Timer {
         /** The caller holds the lock. Does nothing if the task has run. */

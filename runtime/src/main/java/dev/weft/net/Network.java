@@ -11,6 +11,12 @@ import java.util.function.Function;
  * its last frames. Every method and callback runs under the loop lock.
  */
 public interface Network {
+    /** The reason for a close when the host answered that nothing listens at the address. */
+    String REFUSED = "connection refused";
+
+    /** How the reason for a close starts when the other end is not a process of this cluster and wire version. */
+    String MISMATCH = "handshake failed: ";
+
     /** Returns at once. Frames sent before the connection is up wait for it; a failure arrives as {@code closed}. */
     Connection connect(Address address, Receiver receiver);
 
@@ -34,6 +40,9 @@ public interface Network {
 
     /** Hears one connection. Never called from inside a call to the network. */
     interface Receiver {
+        /** The handshake has succeeded. Only the end that dialled hears this. */
+        default void opened() {}
+
         /** The frame's bytes are valid only during the call. */
         void received(In frame);
 

@@ -1,0 +1,77 @@
+package dev.weft.link;
+
+/**
+ * Decides what to do about a peer that says nothing while something is awaited from it: probe, then try another
+ * connection, then complain. Time is what the ticks add up to, so a pause of this process is not the peer's silence.
+ */
+final class Silence {
+    private static final long MILLI = 1_000_000;
+
+    /** An acknowledgement is overdue by then. */
+    private static final long PROBE_UNACKNOWLEDGED_NANOS = 250 * MILLI;
+
+    /** An answer may rightly take for ever, and at scale most links await one, so these are probed seldom. */
+    private static final long PROBE_UNANSWERED_NANOS = 750 * MILLI;
+
+    private static final long REPEAT_NANOS = 250 * MILLI;
+
+    /** By then TCP is backing off, and a new connection would get through sooner. */
+    private static final long REPLACE_AFTER_PROBE_NANOS = 750 * MILLI;
+
+    /** A connection that has yet to be heard from may be in a slow handshake, which starting again would not help. */
+    private static final long REPLACE_UNPROVEN_NANOS = 1_500 * MILLI;
+
+    private static final long COMPLAIN_NANOS = 2_000 * MILLI;
+
+    private long nanos;
+    private boolean probing;
+    private long lastProbe;
+    private long lastComplaint;
+
+    /** Since the present connection was first probed or was opened, whichever is later. */
+    private long connectionNanos;
+
+    void reset() {
+        nanos = 0;
+        probing = false;
+        lastComplaint = 0;
+        connectionNanos = 0;
+    }
+
+    void connectionChanged() {
+        connectionNanos = 0;
+    }
+
+    void advance(long step) {
+        nanos += step;
+        if (probing) {
+            connectionNanos += step;
+        }
+    }
+
+    long probedNanos() {
+        return probing ? nanos : 0;
+    }
+
+    boolean takeProbe(boolean unacknowledged) {
+        long first = unacknowledged ? PROBE_UNACKNOWLEDGED_NANOS : PROBE_UNANSWERED_NANOS;
+        if (nanos < (probing ? lastProbe + REPEAT_NANOS : first)) {
+            return false;
+        }
+        probing = true;
+        lastProbe = nanos;
+        return true;
+    }
+
+    boolean wantsNewConnection(boolean proven) {
+        return connectionNanos >= (proven ? REPLACE_AFTER_PROBE_NANOS : REPLACE_UNPROVEN_NANOS);
+    }
+
+    boolean takeComplaint() {
+        if (nanos < Math.max(COMPLAIN_NANOS, lastComplaint + REPEAT_NANOS)) {
+            return false;
+        }
+        lastComplaint = nanos;
+        return true;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.weft.link;
+
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+
+/**
+ * The frames of a link. Numbers are varints unless a width is given.
+ *
+ * <pre>
+ * first frame, from the dialler:  HELLO (4 bytes), from, to, the dialler's epoch
+ * every later frame, both ways:   entries, or none as the answer to a probe
+ * entry:                          DATA + lane (1 byte), offset, length, bytes
+ *                             or  ACK + lane (1 byte), offset
+ *                             or  PROBE (1 byte)
+ * </pre>
+ *
+ * Each lane is a stream of bytes that outlives connections, and offsets count from its start. A message in it is its
+ * length (4 bytes), then that many bytes: the sender's epoch and the content. DATA cuts the stream anywhere.
+ */
+final class Wire {
+    static final int HELLO = 0x4B4E494C;
+
+    static final int DATA = 0x00;
+    static final int ACK = 0x10;
+    static final int PROBE = 0x20;
+    static final int LANE_MASK = 0x0F;
+
+    static final int MAX_MESSAGE_BYTES = 256 << 20;
+
+    /** The most that one DATA entry carries, and the size at which a frame is ended. */
+    static final int FRAGMENT_BYTES = 32 << 10;
+
+    /** The most that a lane has in flight, and so the most that it can put in the way of another. */
+    static final int WINDOW_BYTES = 256 << 10;
+
+    private Wire() {}
+
+    /** Appends a message to a stream, or nothing if that throws. */
+    static void writeMessage(Out stream, long epoch, Writable message) {
+        int start = stream.size();
+        try {
+            int content = stream.i32(0).varint(epoch).size();
+            message.write(stream);
+            if (stream.size() - content > MAX_MESSAGE_BYTES) {
+                throw new IllegalArgumentException(
+                        "a message takes at most " + MAX_MESSAGE_BYTES + " bytes, not " + (stream.size() - content));
+            }
+        } catch (RuntimeException | Error e) {
+            stream.truncate(start);
+            throw e;
+        }
+        stream.setI32(start, stream.size() - start - Integer.BYTES);
+    }
+}

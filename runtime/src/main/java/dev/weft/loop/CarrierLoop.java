@@ -1,0 +1,253 @@
+package dev.weft.loop;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The real loop. Its work goes in batches:
+ *
+ * <ol>
+ *   <li>poll the sockets, sleeping there if there is nothing to do;
+ *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
+ *       while threads are ready and the batch is young;
+ *   <li>run Netty's tasks, which write each connection once.
+ * </ol>
+ *
+ * All but the ready threads run on one virtual thread. So Netty sees a single owner whichever carrier leads, and no
+ * carrier ever blocks on the loop lock, whose next holder may be a thread that needs that carrier.
+ */
+public final class CarrierLoop implements Loop, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
+    private static final long BATCH_NANOS = 1_000_000;
+    private static final int POSTED_PER_ROUND = 4_096;
+    private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
+    private static final Duration CLOSE_LIMIT = Duration.ofSeconds(5);
+
+    // What Netty's ManualIoEventLoop.run takes for "do not wait" and "run no tasks".
+    private static final long NO_WAIT = -1;
+    private static final long NO_TASKS = -1;
+
+    private final Consumer<Throwable> onBug;
+    private final Scheduler scheduler = new Scheduler(this::wake, this::fail);
+    private final Thread thread = scheduler.newLoopThread(this::live);
+    private final ManualIoEventLoop sockets;
+    private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+    private final TimerQueue timers = new TimerQueue();
+    private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
+    private final AtomicBoolean failed = new AtomicBoolean();
+    private final CountDownLatch ended = new CountDownLatch(1);
+
+    /** Set under the lock, once nothing is left of a batch. While it is false, new work needs no wake-up. */
+    private volatile boolean maySleep;
+
+    private volatile boolean closing;
+
+    /** When the sleep ends by itself. Guarded by the lock. */
+    private long sleepDeadline;
+
+    private CarrierLoop(Consumer<Throwable> onBug) {
+        this.onBug = onBug;
+        this.sockets = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+            // Netty asks again after it has armed its wake-up, so work that arrives in between is seen.
+            @Override
+            protected boolean canBlock() {
+                return maySleep && posted.isEmpty() && !scheduler.hasReady() && !closing;
+            }
+        };
+    }
+
+    /**
+     * Starts a loop on daemon threads.
+     *
+     * @param onBug gets the first exception that escapes protocol code, after it is logged. The loop runs nothing more,
+     *     since the protocols' state may be broken; a member halts its process here.
+     */
+    public static CarrierLoop start(Consumer<Throwable> onBug) {
+        VirtualThreads.requireSupport();
+        if (!Epoll.isAvailable()) {
+            throw new IllegalStateException(
+                    "Weft needs Linux on x86-64, and a java.io.tmpdir from which it may load Netty's epoll library",
+                    Epoll.unavailabilityCause());
+        }
+        CarrierLoop loop = new CarrierLoop(onBug);
+        loop.thread.setName("weft-loop");
+        loop.scheduler.start();
+        loop.thread.start();
+        return loop;
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        posted.add(task);
+        wake();
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        long now = nanoTime();
+        if (maySleep && delayNanos < sleepDeadline - now) {
+            wake();
+        }
+        return timers.add(now, delayNanos, task);
+    }
+
+    @Override
+    public void atBatchEnd(Runnable task) {
+        batchEnd.add(task);
+        wake();
+    }
+
+    @Override
+    public Thread newThread(Runnable body, Gate gate) {
+        return new Task(scheduler, body, gate).thread;
+    }
+
+    @Override
+    public boolean sliceUsed() {
+        return scheduler.sliceUsed();
+    }
+
+    @Override
+    public void hurry(Thread hurried) {
+        scheduler.hurry(hurried);
+    }
+
+    /** Where channels register. Its tasks run at the end of each batch, without the lock. */
+    public IoEventLoop sockets() {
+        return sockets;
+    }
+
+    /** Runs protocol code from a socket's callback: under the lock, and as a bug if it throws. */
+    public synchronized void runProtocol(Runnable code) {
+        try {
+            if (!failed.get() && !sockets.isShuttingDown()) {
+                code.run();
+            }
+        } catch (Throwable e) {
+            fail(e);
+        }
+    }
+
+    /**
+     * Finishes the batch, closes every socket and stops the carriers. Threads that have not ended never run again.
+     * Waits for that, unless the caller holds the lock.
+     */
+    @Override
+    public void close() {
+        closing = true;
+        wake();
+        if (!Thread.holdsLock(this) && Thread.currentThread() != thread) {
+            try {
+                if (!ended.await(CLOSE_LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
+                    LOG.warn("The loop did not stop within {} s", CLOSE_LIMIT.toSeconds());
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void wake() {
+        if (maySleep) {
+            maySleep = false;
+            sockets.wakeup();
+        }
+    }
+
+    private void fail(Throwable thrown) {
+        if (failed.compareAndSet(false, true)) {
+            try {
+                LOG.error("Weft's runtime failed, and stops rather than go on with broken state", thrown);
+            } finally {
+                onBug.accept(thrown);
+                wake();
+            }
+        }
+    }
+
+    private void live() {
+        try {
+            FastThreadLocalThread.runWithFastThreadLocal(this::runBatches);
+        } catch (Throwable e) {
+            fail(e);
+        } finally {
+            closeSockets();
+            scheduler.stop();
+            ended.countDown();
+        }
+    }
+
+    private void runBatches() {
+        boolean last = false;
+        while (!last && !failed.get()) {
+            last = closing;
+            long sleepNanos = runBatch();
+            sockets.runNonBlockingTasks(0);
+            sockets.run(sleepNanos == 0 || last ? NO_WAIT : sleepNanos, NO_TASKS);
+            maySleep = false;
+        }
+    }
+
+    /** Returns how long the loop may sleep. */
+    private long runBatch() {
+        long now = nanoTime();
+        long deadline = now + BATCH_NANOS;
+        scheduler.beginBatch(deadline);
+        while (true) {
+            runDue(now);
+            if (scheduler.hasReady()) {
+                Thread.yield();
+            }
+            synchronized (this) {
+                for (Runnable task = batchEnd.poll(); task != null && !failed.get(); task = batchEnd.poll()) {
+                    task.run();
+                }
+                now = nanoTime();
+                if (now - deadline >= 0 || (!scheduler.hasReady() && posted.isEmpty())) {
+                    return prepareSleep(now);
+                }
+            }
+        }
+    }
+
+    private synchronized void runDue(long now) {
+        timers.runDue(now);
+        for (int i = 0; i < POSTED_PER_ROUND && !posted.isEmpty(); i++) {
+            posted.remove().run();
+        }
+    }
+
+    private long prepareSleep(long now) {
+        maySleep = true;
+        long limit = scheduler.hasRefused() ? Scheduler.RETRY_NANOS : LONGEST_SLEEP_NANOS;
+        long sleepNanos = Math.min(limit, timers.nanosUntilNext(now));
+        sleepDeadline = now + sleepNanos;
+        return sleepNanos;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // the loop below waits for it
+    private void closeSockets() {
+        sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!sockets.isTerminated()) {
+            sockets.runNow();
+        }
+    }
+}

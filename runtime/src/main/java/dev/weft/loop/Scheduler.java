@@ -1,0 +1,288 @@
+package dev.weft.loop;
+
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs virtual threads first in, first out.
+ *
+ * <p>The <b>leader</b> alternates between the loop's own thread, which serves sockets and timers, and the ready queue.
+ * Usually it is the only carrier, so messages and saves leave in batches and the loop lock is never contended.
+ *
+ * <p>A thread that used up its slice goes to the pre-empted queue, which only <b>helpers</b> serve. So a thread that has
+ * just woken never waits behind spinners, and the kernel shares the cores between the two kinds. Helpers serve the ready
+ * queue too while its stretches are long on average, since the time then goes to the application and not the runtime.
+ *
+ * <p>No wake-up is lost: a submitter queues and then reads whether the leader sleeps, and the leader says that it sleeps
+ * and then reads the queue.
+ */
+final class Scheduler {
+    /** A hop through the runtime takes a few microseconds. Above this mean, more carriers gain more than they contend. */
+    private static final long COMPUTE_BOUND_NANOS = 60_000;
+
+    /** A stretch counts for at most this in the mean, so that losing the core now and then does not look like work. */
+    private static final long LONGEST_COUNTED_NANOS = 500_000;
+
+    private static final int STRETCHES_IN_MEAN = 32;
+
+    /** How long a thread that its gate refused may wait for its next try. */
+    static final long RETRY_NANOS = 500_000;
+
+    final CarrierPool pool;
+
+    private final Watchdog watchdog;
+    private final Runnable wakeLoop;
+    private final Queue<Task> ready = new ConcurrentLinkedQueue<>();
+    private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
+
+    /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
+    private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();
+
+    /** Written only by carriers, for the reason in {@link CarrierPool}. */
+    private final Map<Thread, Task> preemptedByThread = new ConcurrentHashMap<>();
+
+    /** The loop's thread, while it can run and is not running. */
+    private volatile @Nullable Runnable loopTurn;
+
+    private volatile boolean leaderParked;
+    private volatile long batchDeadline;
+
+    /** Updated without care for races: it only steers. */
+    private long meanStretchNanos;
+
+    /** {@code wakeLoop} ends the loop thread's wait for sockets, if it is in one. */
+    Scheduler(Runnable wakeLoop, Consumer<Throwable> onBug) {
+        this.wakeLoop = wakeLoop;
+        this.pool = new CarrierPool(this::work, onBug);
+        this.watchdog = new Watchdog(this, onBug);
+    }
+
+    /** The thread that the leader alternates with. It yields to let the ready threads run. */
+    Thread newLoopThread(Runnable body) {
+        return VirtualThreads.create(this::submitLoopTurn, body);
+    }
+
+    void start() {
+        pool.start();
+        watchdog.start();
+    }
+
+    void stop() {
+        pool.stop();
+        watchdog.wake();
+    }
+
+    void submit(Task task) {
+        ready.add(task);
+        wakeLeader();
+    }
+
+    void wakeLeader() {
+        wakeLoop.run();
+        if (leaderParked) {
+            pool.unparkLeader();
+        }
+    }
+
+    /** Whether the leader has a thread to run. */
+    boolean hasReady() {
+        return !ready.isEmpty() && pool.hasRoom();
+    }
+
+    boolean hasRefused() {
+        return !refused.isEmpty();
+    }
+
+    boolean hasWaiting() {
+        return !ready.isEmpty() || !preempted.isEmpty();
+    }
+
+    boolean hasWorkForHelpers() {
+        return !preempted.isEmpty() || (isComputeBound() && !ready.isEmpty());
+    }
+
+    /** The leader comes back to the loop's thread at the deadline, or when nothing is ready. */
+    void beginBatch(long deadline) {
+        batchDeadline = deadline;
+        readmitRefused();
+    }
+
+    boolean sliceUsed() {
+        Thread current = Thread.currentThread();
+        for (Carrier carrier : pool.carriers) {
+            Task task = carrier.task;
+            if (task != null && task.thread == current) {
+                return (carrier.stretch() & Carrier.OVERDUE) != 0;
+            }
+        }
+        return false;
+    }
+
+    /** Looks at the carriers first, because a task enters the map before its carrier forgets it. */
+    void hurry(Thread thread) {
+        for (Carrier carrier : pool.carriers) {
+            Task task = carrier.task;
+            if (task != null && task.thread == thread) {
+                hurry(task);
+                return;
+            }
+        }
+        Task task = preemptedByThread.get(thread);
+        if (task != null) {
+            hurry(task);
+        }
+    }
+
+    private void hurry(Task task) {
+        task.hurried = true;
+        if (task.claim()) {
+            submit(task);
+        }
+    }
+
+    private void submitLoopTurn(Runnable turn) {
+        loopTurn = turn;
+        if (leaderParked) {
+            pool.unparkLeader();
+        }
+    }
+
+    private void work(Carrier carrier) {
+        if (carrier.role == Carrier.Role.LEADER) {
+            lead(carrier);
+        } else {
+            help(carrier);
+        }
+        if (!pool.isStopped()) {
+            pool.retire(carrier);
+            // Whoever queued work just now may have counted on this carrier.
+            if (hasWorkForHelpers()) {
+                pool.recruitHelper();
+            }
+            if (hasReady()) {
+                wakeLeader();
+            }
+        }
+    }
+
+    private void lead(Carrier carrier) {
+        while (!pool.isStopped()) {
+            Runnable turn = loopTurn;
+            if (turn != null) {
+                loopTurn = null;
+                turn.run();
+            } else if (!hasReady()) {
+                awaitWork();
+            }
+            long now = System.nanoTime();
+            for (Task task = takeReady(); task != null; task = now - batchDeadline < 0 ? takeReady() : null) {
+                if (!run(carrier, task, now)) {
+                    return;
+                }
+                now = account(now);
+            }
+        }
+    }
+
+    /** Reached only while the loop's thread waits for a lock. */
+    private void awaitWork() {
+        leaderParked = true;
+        if (loopTurn == null && !hasReady()) {
+            LockSupport.parkNanos(RETRY_NANOS);
+        }
+        leaderParked = false;
+        readmitRefused();
+    }
+
+    private void help(Carrier carrier) {
+        while (!pool.isStopped() && hasWorkForHelpers()) {
+            Task task = preempted.poll();
+            if (task != null && task.claim() && !run(carrier, task, System.nanoTime())) {
+                return;
+            }
+            task = isComputeBound() ? ready.poll() : null;
+            if (task != null) {
+                long start = System.nanoTime();
+                if (!run(carrier, task, start)) {
+                    return;
+                }
+                account(start);
+            }
+        }
+    }
+
+    private @Nullable Task takeReady() {
+        if (!pool.hasRoom() || pool.isStopped()) {
+            return null;
+        }
+        Task task = ready.poll();
+        if (isComputeBound() && !ready.isEmpty()) {
+            pool.recruitHelper();
+        }
+        return task;
+    }
+
+    /** Runs one stretch. False if the carrier lost its role meanwhile. */
+    private boolean run(Carrier carrier, Task task, long now) {
+        if (!task.gate.tryMount()) {
+            refused.add(task);
+            wakeLoop.run();
+            return true;
+        }
+        if (task.hurried) {
+            task.hurried = false;
+        }
+        carrier.task = task;
+        carrier.begin(now);
+        if (task.listed) {
+            task.listed = false;
+            preemptedByThread.remove(task.thread);
+        }
+        watchdog.noteWork();
+        boolean again = task.run();
+        long flags = carrier.end();
+        if (again && flags != 0) {
+            preempt(carrier, task);
+        } else if (again) {
+            submit(task);
+        }
+        carrier.task = null;
+        return (flags & Carrier.STUCK) == 0;
+    }
+
+    private void preempt(Carrier carrier, Task task) {
+        boolean othersWait = !preempted.isEmpty();
+        task.listed = true;
+        preemptedByThread.put(task.thread, task);
+        task.markPreempted();
+        if (task.hurried) {
+            hurry(task);
+            return;
+        }
+        preempted.add(task);
+        if (othersWait || carrier.role != Carrier.Role.HELPER) {
+            pool.recruitHelper();
+        }
+    }
+
+    private long account(long start) {
+        long now = System.nanoTime();
+        meanStretchNanos += (Math.min(now - start, LONGEST_COUNTED_NANOS) - meanStretchNanos) / STRETCHES_IN_MEAN;
+        return now;
+    }
+
+    private boolean isComputeBound() {
+        return meanStretchNanos > COMPUTE_BOUND_NANOS && pool.cores > 1;
+    }
+
+    private void readmitRefused() {
+        for (Task task = refused.poll(); task != null; task = refused.poll()) {
+            ready.add(task);
+        }
+    }
+}

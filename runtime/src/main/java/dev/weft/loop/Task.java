@@ -1,0 +1,84 @@
+package dev.weft.loop;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A virtual thread as the scheduler sees it.
+ *
+ * <pre>
+ * OFF       -> MOUNTED     a carrier took it from a queue
+ * MOUNTED   -> OFF         it parked or ended
+ * MOUNTED   -> AGAIN       it yielded, or was woken before its carrier had let go
+ * AGAIN     -> OFF         its carrier put it in the ready queue
+ * AGAIN     -> PREEMPTED   its carrier put it in the pre-empted queue
+ * PREEMPTED -> OFF         a helper or a hurry claimed it
+ * </pre>
+ *
+ * Only the carrier requeues a thread that is still mounted, so the calls to its gate never overlap.
+ */
+final class Task implements Executor {
+    private static final int OFF = 0;
+    private static final int MOUNTED = 1;
+    private static final int AGAIN = 2;
+    private static final int PREEMPTED = 3;
+    private static final VarHandle STATE;
+
+    static {
+        try {
+            STATE = MethodHandles.lookup().findVarHandle(Task.class, "state", int.class);
+        } catch (ReflectiveOperationException e) {
+            throw new ExceptionInInitializerError(e);
+        }
+    }
+
+    final Thread thread;
+    final Loop.Gate gate;
+
+    /** Its next pre-emption leaves it in the ready queue. */
+    volatile boolean hurried;
+
+    /** In the scheduler's map of pre-empted threads. Belongs to the carrier that has the task. */
+    boolean listed;
+
+    private final Scheduler scheduler;
+    private volatile int state;
+    private @Nullable Runnable continuation;
+
+    Task(Scheduler scheduler, Runnable body, Loop.Gate gate) {
+        this.scheduler = scheduler;
+        this.gate = gate;
+        this.thread = VirtualThreads.create(this, body);
+    }
+
+    /** Called by the JDK when the thread can run. */
+    @Override
+    public void execute(Runnable runnable) {
+        if (continuation == null) {
+            continuation = runnable;
+        }
+        if (state != MOUNTED || !STATE.compareAndSet(this, MOUNTED, AGAIN)) {
+            scheduler.submit(this);
+        }
+    }
+
+    /** Runs the thread until it lets go. True if it can run again already, and the caller must queue it. */
+    boolean run() {
+        STATE.setRelease(this, MOUNTED);
+        Objects.requireNonNull(continuation).run();
+        gate.unmounted();
+        return (int) STATE.getAndSet(this, OFF) == AGAIN;
+    }
+
+    void markPreempted() {
+        state = PREEMPTED;
+    }
+
+    /** True for exactly one caller after each {@link #markPreempted}. */
+    boolean claim() {
+        return STATE.compareAndSet(this, PREEMPTED, OFF);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.weft.loop;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Virtual threads on a scheduler of our own. The only class that knows the JDK's internal way to make them. */
+public final class VirtualThreads {
+    /** Earlier JDKs can leave a virtual thread parked for ever (JDK-8369227). */
+    private static final Runtime.Version OLDEST_JDK = Runtime.Version.parse("25.0.3");
+
+    private VirtualThreads() {}
+
+    /** Throws an IllegalStateException that names the fix if this JVM cannot run them. */
+    public static void requireSupport() {
+        if (Runtime.version().compareToIgnoreOptional(OLDEST_JDK) < 0) {
+            throw new IllegalStateException(
+                    "Weft needs JDK " + OLDEST_JDK + " or later, and this is " + Runtime.version()
+                            + ", which can leave virtual threads parked for ever; set JAVA_HOME to a newer JDK");
+        }
+        if (!Thread.class.getModule().isOpen("java.lang", VirtualThreads.class.getModule())) {
+            throw new IllegalStateException("Weft schedules virtual threads itself; start the JVM with"
+                    + " --add-opens java.base/java.lang=ALL-UNNAMED");
+        }
+    }
+
+    /**
+     * An unstarted thread. Whenever it can run, the scheduler gets the same task, which a platform thread must run. That
+     * may happen before the previous run has quite returned.
+     */
+    public static Thread create(Executor scheduler, Runnable body) {
+        try {
+            Executor exclusive = new Exclusive(scheduler);
+            Thread.Builder builder = (Thread.Builder) Internals.BUILDER.invokeExact(exclusive);
+            return builder.inheritInheritableThreadLocals(false).unstarted(body);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /**
+     * A virtual thread inherits its maker's scheduler. Those made by application code or by the JDK, such as its socket
+     * pollers, must outlive ours, so they are passed on to the JDK's scheduler.
+     */
+    private static final class Exclusive implements Executor {
+        private final Executor scheduler;
+
+        /** Set by the thread's start, which happens before every other call. */
+        private @Nullable Runnable own;
+
+        Exclusive(Executor scheduler) {
+            this.scheduler = scheduler;
+        }
+
+        @Override
+        public void execute(Runnable continuation) {
+            if (own == null) {
+                own = continuation;
+            }
+            (own == continuation ? scheduler : Internals.JDK_SCHEDULER).execute(continuation);
+        }
+    }
+
+    private static final class Internals {
+        static final MethodHandle BUILDER;
+        static final Executor JDK_SCHEDULER;
+
+        static {
+            try {
+                MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(Thread.class, MethodHandles.lookup());
+                Class<?> builder = Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder");
+                BUILDER = lookup.findConstructor(builder, MethodType.methodType(void.class, Executor.class))
+                        .asType(MethodType.methodType(Thread.Builder.class, Executor.class));
+                Class<?> thread = Class.forName("java.lang.VirtualThread");
+                var scheduler = thread.getDeclaredMethod("defaultScheduler");
+                scheduler.setAccessible(true);
+                JDK_SCHEDULER = (Executor) scheduler.invoke(null);
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("this JDK does not let Weft schedule virtual threads; use JDK 25", e);
+            }
+        }
+
+        private Internals() {}
+    }
+}

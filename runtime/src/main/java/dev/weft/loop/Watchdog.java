@@ -1,0 +1,142 @@
+package dev.weft.loop;
+
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * Finds threads that keep their carrier, and escalates.
+ *
+ * <ol>
+ *   <li>After a slice the stretch is <b>overdue</b>: {@link Attention} goes up, and woven code yields at its next poll.
+ *   <li>If the thread then blocks or computes without yielding, it is in library code or pinned, and the carrier is
+ *       <b>stuck</b>: another takes its role. A carrier that only waits for a core is left alone.
+ *   <li>If so many are stuck that nothing else may run, and that lasts, they may be waiting for a thread in the queue.
+ *       More are allowed, slowly.
+ * </ol>
+ *
+ * It sleeps while no application thread runs.
+ */
+final class Watchdog {
+    private static final long SLICE_NANOS = 1_500_000;
+    private static final long CALM_TICK_NANOS = 4_000_000;
+    private static final long ALERT_TICK_NANOS = 1_000_000;
+    private static final int ALERT_TICKS = 20;
+    private static final int QUIET_TICKS_BEFORE_SLEEP = 5;
+
+    /** CPU time in which woven code would have reached a poll. */
+    private static final long GRACE_NANOS = 1_500_000;
+
+    /** Attention slows all woven code, so a stuck thread is asked to yield only on one tick in this many. */
+    private static final int TICKS_PER_REMINDER = 16;
+
+    private static final long JAM_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Scheduler scheduler;
+    private final Thread thread;
+    private volatile boolean worked;
+    private volatile boolean asleep;
+    private long ticks;
+    private long alertUntilTick;
+    private long unjammedAt;
+
+    Watchdog(Scheduler scheduler, Consumer<Throwable> onBug) {
+        this.scheduler = scheduler;
+        this.thread = Thread.ofPlatform()
+                .name("weft-watchdog")
+                .daemon()
+                .uncaughtExceptionHandler((_, thrown) -> onBug.accept(thrown))
+                .unstarted(this::watch);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** Called at the start of each stretch. */
+    void noteWork() {
+        if (!worked) {
+            worked = true;
+            if (asleep) {
+                wake();
+            }
+        }
+    }
+
+    void wake() {
+        LockSupport.unpark(thread);
+    }
+
+    private void watch() {
+        int quietTicks = 0;
+        while (!scheduler.pool.isStopped()) {
+            LockSupport.parkNanos(++ticks < alertUntilTick ? ALERT_TICK_NANOS : CALM_TICK_NANOS);
+            boolean busy = worked;
+            worked = false;
+            long now = System.nanoTime();
+            for (Carrier carrier : scheduler.pool.carriers) {
+                busy |= inspect(carrier, now);
+            }
+            if (scheduler.hasWorkForHelpers()) {
+                scheduler.pool.recruitHelper();
+            }
+            relieveJam(now);
+            quietTicks = busy ? 0 : quietTicks + 1;
+            if (quietTicks >= QUIET_TICKS_BEFORE_SLEEP) {
+                sleep();
+            }
+        }
+        // Nobody would lower it for a thread that never comes back.
+        for (Carrier carrier : scheduler.pool.carriers) {
+            long stretch = carrier.stretch();
+            if ((stretch & Carrier.OVERDUE) != 0) {
+                carrier.toggle(stretch, Carrier.OVERDUE);
+            }
+        }
+    }
+
+    private void sleep() {
+        asleep = true;
+        while (!worked && !scheduler.pool.isStopped()) {
+            LockSupport.park();
+        }
+        asleep = false;
+    }
+
+    /** Whether the carrier is in a stretch. */
+    private boolean inspect(Carrier carrier, long now) {
+        long stretch = carrier.stretch();
+        if (stretch == 0 || now - stretch < SLICE_NANOS) {
+            return stretch != 0;
+        }
+        OsThread os = Objects.requireNonNull(carrier.os);
+        boolean leads = carrier.role == Carrier.Role.LEADER;
+        boolean overdue = (stretch & Carrier.OVERDUE) != 0;
+        if ((stretch & Carrier.STUCK) != 0) {
+            if (overdue || ticks % TICKS_PER_REMINDER == 0) {
+                carrier.toggle(stretch, Carrier.OVERDUE);
+            }
+        } else if (overdue) {
+            if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS || os.isBlocked()) {
+                scheduler.pool.relieve(carrier, stretch);
+            }
+        } else if (leads || scheduler.hasWorkForHelpers()) {
+            carrier.toggle(stretch, Carrier.OVERDUE);
+            carrier.cpuNanosWhenOverdue = os.cpuNanos();
+        }
+        if (leads) {
+            alertUntilTick = ticks + ALERT_TICKS;
+        }
+        return true;
+    }
+
+    private void relieveJam(long now) {
+        if (!scheduler.pool.isCrowded() || !scheduler.hasWaiting()) {
+            unjammedAt = now;
+        } else if (now - unjammedAt > JAM_NANOS && !scheduler.pool.hasRoom()) {
+            scheduler.pool.allowOneMoreStuck();
+            scheduler.wakeLeader();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.weft.net;
+
+import dev.weft.config.Credentials;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
+
+/** Mutual TLS 1.3 that trusts only the cluster's own authority. */
+final class Tls {
+    private final SslContext dialling;
+    private final SslContext listening;
+    private final Executor handshakes;
+
+    /** {@code handshakes} does the public-key work, so that hundreds of new connections do not hold up the loop. */
+    Tls(Credentials credentials, Executor handshakes) {
+        this.handshakes = handshakes;
+        var key = credentials.privateKey();
+        var certificate = credentials.certificate();
+        // The certificate says "a process of this cluster", whatever its host.
+        dialling = build(
+                SslContextBuilder.forClient().keyManager(key, certificate).endpointIdentificationAlgorithm(null),
+                credentials);
+        listening = build(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE), credentials);
+    }
+
+    SslHandler newHandler(Channel channel, boolean dialler) {
+        return (dialler ? dialling : listening).newHandler(channel.alloc(), handshakes);
+    }
+
+    private static SslContext build(SslContextBuilder builder, Credentials credentials) {
+        try {
+            return builder.sslProvider(SslProvider.JDK)
+                    .protocols("TLSv1.3")
+                    .trustManager(credentials.authority())
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalStateException("the cluster's key and certificates are not usable for TLS 1.3", e);
+        }
+    }
+}

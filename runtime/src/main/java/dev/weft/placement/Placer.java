@@ -151,6 +151,10 @@ public final class Placer {
                     case WHOLE -> entry.served().withWhole(true);
                     case BETTER_COPY -> entry.ledBy(canLead(entry, report.node()) ? report.node() : from);
                     case MOVE_READY -> moved(entry);
+                    case DISK_STALLED ->
+                        entry.serving() && report.node() != from && canLead(entry, report.node())
+                                ? entry.withSuccessor(report.node()).handedOver()
+                                : entry.cancelled();
                     case MOVE_STUCK -> entry.cancelled();
                     case HAND_OVER_STUCK -> entry.brokenOff().ledBy(from);
                 });

@@ -8,7 +8,7 @@ import dev.weft.wire.Writable;
  * A node's news of one shard. A message to the placer is any number of these.
  *
  * @param revision the {@link Entry#revision} that the news is about
- * @param node for {@link Kind#BETTER_COPY}, who has it; otherwise {@link Node#NONE}
+ * @param node the voter that should lead instead, or {@link Node#NONE}
  */
 public record Report(int shard, long revision, Kind kind, int node) implements Writable {
     /** All but the last come from the primary. The order is part of the wire format. */
@@ -23,6 +23,8 @@ public record Report(int shard, long revision, Kind kind, int node) implements W
         MOVE_READY,
         /** The move makes no progress. */
         MOVE_STUCK,
+        /** Its disk has fallen far behind, and the named voter can take over at once. */
+        DISK_STALLED,
         /** From the giver: the new primary has not taken over in time. */
         HAND_OVER_STUCK
     }

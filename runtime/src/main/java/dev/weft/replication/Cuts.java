@@ -1,0 +1,54 @@
+package dev.weft.replication;
+
+import dev.weft.model.Stamp;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Where each of a copy's past terms ended. A term with no records takes no room, and any other about four bytes. */
+final class Cuts {
+    private static final int VERSION = 1;
+
+    /** Ascending. */
+    private final LongArrayList lastStamps = new LongArrayList();
+
+    /** A cut is stored just before the next term's start. If a crash came between them, that cut does not count. */
+    Cuts(byte[] stored, long copyStamp) {
+        In in = new In(stored);
+        if (stored.length > 0 && in.u8() != VERSION) {
+            throw new IllegalArgumentException(
+                    "a shard's data has format " + stored[0] + ", but this Weft reads " + VERSION);
+        }
+        for (int term = 0; in.remaining() > 0; ) {
+            term += in.count();
+            long last = Stamp.of(term, in.varint());
+            if (term < Stamp.term(copyStamp)) {
+                lastStamps.add(last);
+            }
+        }
+    }
+
+    void add(long lastStamp) {
+        if (Stamp.index(lastStamp) > 0) {
+            lastStamps.add(lastStamp);
+        }
+    }
+
+    /** The last stamp of the term that survives, or its index 0. */
+    long last(int term) {
+        long start = Stamp.of(term, 0);
+        int at = -Arrays.binarySearch(lastStamps.elements(), 0, lastStamps.size(), start) - 1;
+        return at < lastStamps.size() && Stamp.term(lastStamps.getLong(at)) == term ? lastStamps.getLong(at) : start;
+    }
+
+    byte[] toBytes() {
+        Out out = new Out().u8(VERSION);
+        int previous = 0;
+        for (long last : lastStamps) {
+            out.varint(Stamp.term(last) - (long) previous).varint(Stamp.index(last));
+            previous = Stamp.term(last);
+        }
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,216 @@
+package dev.weft.replication;
+
+import dev.weft.model.Stamp;
+import dev.weft.store.Store;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's stream to one other copy, in one incarnation of its node.
+ *
+ * <pre>
+ * PROBING --it answers--&gt;                            PROBED
+ * PROBED  --the tail reaches back to it--&gt;           LIVE      once the leader has adopted
+ * PROBED  --it has diverged or is far behind--&gt;      COPYING   likewise
+ * COPYING --the last chunk is sent--&gt;                LIVE
+ * any     --it lags and takes nothing, or is full--&gt; PAUSED
+ * PAUSED  --a tick finds the link clear--&gt;           PROBING   in a new session
+ * </pre>
+ */
+final class Feed {
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    /** Chunks not yet on the receiver's disk. This paces a copy by that disk, and keeps its group commits short. */
+    private static final int CHUNKS_IN_FLIGHT = 2;
+
+    private static final int BACKLOG_BYTES = 16 << 20;
+
+    private enum State {
+        PROBING,
+        PROBED,
+        COPYING,
+        LIVE,
+        PAUSED
+    }
+
+    final int node;
+
+    private final Site site;
+    private final Replica replica;
+    private final int term;
+    private final Outbox.Peer peer;
+
+    private State state = State.PROBING;
+    private long session;
+    private Outbox.Batch lane;
+    private Store.@Nullable Scan scan;
+
+    /** The answer to the probe. */
+    private long position;
+
+    private boolean intact;
+    private boolean hasRoom;
+
+    private long acked;
+
+    /** The leader's stamp when this copy had been sent everything. */
+    private long syncedAt;
+
+    Feed(Site site, Replica replica, int term, int node, long incarnation) {
+        this.site = site;
+        this.replica = replica;
+        this.term = term;
+        this.node = node;
+        peer = site.outbox.peer(incarnation);
+        lane = peer.live();
+        probe();
+    }
+
+    long incarnation() {
+        return peer.incarnation();
+    }
+
+    boolean isSession(long from, long itsSession) {
+        return from == peer.incarnation() && itsSession == session;
+    }
+
+    boolean probed() {
+        return state == State.PROBED;
+    }
+
+    long position() {
+        return position;
+    }
+
+    boolean intact() {
+        return intact;
+    }
+
+    /** The stamp up to which the copy has this term on disk; 0 if it has none of it. */
+    long acked() {
+        return acked;
+    }
+
+    /** Whether the copy is intact on disk, and gets each new record. */
+    boolean caughtUp() {
+        return state == State.LIVE && acked >= syncedAt;
+    }
+
+    private void probe() {
+        state = State.PROBING;
+        session = site.newSession();
+        lane = peer.live();
+        lane.add(Item.PROBE, replica.shard, session, term);
+    }
+
+    void receive(Item item, long number, In body) {
+        switch (item) {
+            case POSITION -> {
+                state = State.PROBED;
+                position = number;
+                intact = body.bool();
+                hasRoom = body.bool();
+            }
+            case CHUNK_TAKEN -> sendChunk();
+            case NO_ROOM -> pause();
+            default -> throw new IllegalArgumentException("a leader was sent " + item);
+        }
+    }
+
+    void acknowledged(long stamp) {
+        // Only this leader writes in this term, so a copy with such a stamp has a prefix of this one.
+        if (Stamp.term(stamp) != term) {
+            return;
+        }
+        acked = Math.max(acked, stamp);
+        if (state == State.LIVE && lane != peer.live() && stamp >= syncedAt && replayLive(stamp)) {
+            lane = peer.live();
+        }
+    }
+
+    /** Brings a probed copy up to the leader's. */
+    void start() {
+        if (!hasRoom) {
+            pause();
+        } else if (replayLive(position)) {
+            lane.add(Item.SYNCED, replica.shard, session, 0);
+            synced();
+        } else {
+            // Records must stay in order with the chunks, so they take the slow lane until the copy is on disk.
+            state = State.COPYING;
+            lane = peer.bulk();
+            lane.backlog();
+            lane.add(Item.COPY_START, replica.shard, session, 0);
+            scan = replica.copy().scan();
+            for (int i = 0; i < CHUNKS_IN_FLIGHT; i++) {
+                sendChunk();
+            }
+        }
+    }
+
+    private boolean replayLive(long after) {
+        return replica.tail()
+                .replay(
+                        after,
+                        (stamp, change, offset, length) ->
+                                peer.live().add(Item.RECORD, replica.shard, session, stamp, change, offset, length));
+    }
+
+    private void sendChunk() {
+        if (scan == null) {
+            return;
+        }
+        Out chunk = new Out((int) Math.min(CHUNK_BYTES, replica.copy().bytes()) + 1024);
+        boolean more = scan.next(chunk, CHUNK_BYTES);
+        lane.add(Item.CHUNK, replica.shard, session, 0, chunk.array(), 0, chunk.size());
+        if (!more) {
+            scan = null;
+            byte[] cuts = replica.cuts().toBytes();
+            lane.add(Item.COPY_END, replica.shard, session, 0, cuts, 0, cuts.length);
+            synced();
+        }
+    }
+
+    private void synced() {
+        state = State.LIVE;
+        syncedAt = replica.stamp();
+    }
+
+    /** A copy that saves depend on is never given up: the leader's congestion bounds what is queued for it. */
+    void send(long stamp, Out change, long saved) {
+        if (state != State.LIVE && state != State.COPYING) {
+            return;
+        }
+        if (lane.lastBacklog() > BACKLOG_BYTES && acked < saved && lane.backlog() > BACKLOG_BYTES) {
+            pause();
+        } else {
+            lane.add(Item.RECORD, replica.shard, session, stamp, change.array(), 0, change.size());
+        }
+    }
+
+    /** False if the copy has not been sent every record. */
+    boolean sendNote(byte[] note) {
+        if (state == State.LIVE) {
+            lane.add(Item.NOTE, replica.shard, session, replica.stamp(), note, 0, note.length);
+        }
+        return state == State.LIVE;
+    }
+
+    private void pause() {
+        state = State.PAUSED;
+        scan = null;
+        site.tickSoon();
+    }
+
+    void tick() {
+        if (state != State.PAUSED) {
+            return;
+        }
+        if (peer.live().backlog() + peer.bulk().backlog() < BACKLOG_BYTES / 4) {
+            probe();
+        } else {
+            site.tickSoon();
+        }
+    }
+}

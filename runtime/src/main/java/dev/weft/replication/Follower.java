@@ -1,0 +1,97 @@
+package dev.weft.replication;
+
+import dev.weft.store.Store;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A copy's end of one session: it applies what the leader sends, and says how much is on disk. */
+final class Follower {
+    private final Site site;
+    private final Replica replica;
+    private final Outbox.Peer leader;
+    private final long session;
+    private final int term;
+    private Store.@Nullable Staged staged;
+
+    /** Answers the probe that opens the session. */
+    Follower(Site site, Replica replica, long leader, long session, int term) {
+        this.site = site;
+        this.replica = replica;
+        this.leader = site.outbox.peer(leader);
+        this.session = session;
+        this.term = term;
+        Out body = new Out().bool(replica.intact).bool(!site.store.full());
+        this.leader.live().add(Item.POSITION, replica.shard, session, replica.stamp(), body.array(), 0, body.size());
+    }
+
+    int term() {
+        return term;
+    }
+
+    boolean isSession(long from, long itsSession) {
+        return from == leader.incarnation() && itsSession == session;
+    }
+
+    void receive(Item item, long number, byte[] body, int offset, int length) {
+        if (length > 0 && item != Item.NOTE && site.store.full()) {
+            answer(Item.NO_ROOM, 0);
+            replica.seal();
+            return;
+        }
+        switch (item) {
+            case RECORD -> record(number, body, offset, length);
+            case SYNCED -> {
+                replica.intact = true;
+                acknowledge();
+            }
+            case COPY_START -> staged = site.store.stage(replica.shard);
+            case CHUNK -> {
+                Objects.requireNonNull(staged).install(body, offset, length);
+                site.diskQueue.add(site.store.appended(), () -> {
+                    if (staged != null) {
+                        answer(Item.CHUNK_TAKEN, 0);
+                    }
+                });
+            }
+            case COPY_END -> {
+                replica.replace(Objects.requireNonNull(staged), Arrays.copyOfRange(body, offset, offset + length));
+                replica.intact = true;
+                staged = null;
+            }
+            case NOTE -> {
+                replica.seal();
+                if (replica.leader != null && number == replica.stamp()) {
+                    replica.leader.takeOver(Arrays.copyOfRange(body, offset, offset + length));
+                }
+            }
+            default -> throw new IllegalArgumentException("a follower was sent " + item);
+        }
+    }
+
+    private void record(long stamp, byte[] change, int offset, int length) {
+        if (staged != null) {
+            staged.apply(stamp, change, offset, length);
+        } else if (stamp > replica.stamp()) { // records come twice while a feed changes lanes
+            replica.append(stamp, change, offset, length);
+        }
+    }
+
+    void acknowledge() {
+        if (staged == null) {
+            answer(Item.ACK, replica.durable());
+        }
+    }
+
+    void close() {
+        if (staged != null) {
+            staged.abort();
+            staged = null;
+        }
+    }
+
+    private void answer(Item item, long number) {
+        leader.live().add(item, replica.shard, session, number);
+    }
+}

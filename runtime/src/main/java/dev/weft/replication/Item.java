@@ -1,0 +1,52 @@
+package dev.weft.replication;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+
+/**
+ * The kinds of item in a message between copies. Every item has a shard, a session, a number and a body, so that one
+ * from an ended session can be passed over. A session is one attempt of one leader to feed one copy. The order here is
+ * part of the wire format.
+ */
+enum Item {
+    /** Opens a session. Number: the term. */
+    PROBE,
+    /** Number: its stamp. Body: the change, empty for the start of a term. */
+    RECORD,
+    /** The records before this brought the copy up to all that the leader had. */
+    SYNCED,
+    /** A full copy follows. */
+    COPY_START,
+    /** Body: a part of the full copy. */
+    CHUNK,
+    /** As {@link #SYNCED}, for a full copy. Body: the cuts. */
+    COPY_END,
+    /** Ends a hand-over's old term. Number: its last stamp. Body: the note. */
+    NOTE,
+
+    /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, and whether it has room. */
+    POSITION,
+    /** Number: the stamp up to which the copy is on disk. */
+    ACK,
+    /** A chunk is on disk. */
+    CHUNK_TAKEN,
+    /** The copy has ended the session, as too much awaits its disk. */
+    NO_ROOM;
+
+    static final byte[] NO_BODY = {};
+
+    private static final Item[] ALL = values();
+
+    static Item read(In in) {
+        return ALL[in.u8()];
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    void write(Out out) {
+        out.u8(ordinal());
+    }
+
+    boolean isForLeader() {
+        return compareTo(POSITION) >= 0;
+    }
+}

@@ -1,0 +1,363 @@
+package dev.weft.replication;
+
+import dev.weft.model.Stamp;
+import dev.weft.placement.Entry;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import dev.weft.placement.Report;
+import dev.weft.placement.Report.Kind;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's primary for one term.
+ *
+ * <pre>
+ * POLLING  --enough voters answered, none has more--&gt;        STARTING  it adopts its copy and writes the term's start
+ * POLLING  --enough answered, and one has more--&gt;            YIELDED   for good; the map moves on to that one
+ * AWAITING --the giver's note follows its last record--&gt;     STARTING
+ * STARTING --the start is saved and the fence is stable--&gt;   SERVING
+ * </pre>
+ */
+final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+    private static final int UNSAVED_BYTES = 2 << 20;
+    private static final long MOVE_PATIENCE_NANOS = 10_000_000_000L;
+    private static final long NOT_YET = Long.MAX_VALUE;
+
+    private enum Phase {
+        POLLING,
+        YIELDED,
+        AWAITING,
+        STARTING,
+        SERVING
+    }
+
+    final int term;
+
+    private final Site site;
+    private final Replica replica;
+    private final int self;
+    private final List<Feed> feeds = new ArrayList<>();
+
+    private Phase phase;
+    private Entry entry;
+    private boolean stable;
+    private byte @Nullable [] note;
+    private int betterCopy = Node.NONE;
+    private boolean lossLogged;
+
+    /** Never falls. From the term's start on, it is on the disks of a quorum. */
+    private long saved;
+
+    /**
+     * The stamp that the move's target or successor must reach. Once it is set, saving needs the target's quorum as well
+     * as the voters', as the controllers may then make the change at any moment.
+     */
+    private long moveFloor = NOT_YET;
+
+    private long moveProgressNanos;
+
+    /** Any report that counts raises the revision, so a second for the same one could only be ignored. */
+    private boolean reported;
+
+    /** savedBytes &lt;= the bytes really saved &lt;= writtenBytes. It catches up with markBytes when markStamp is saved. */
+    private long writtenBytes;
+
+    private long savedBytes;
+    private long markBytes;
+    private long markStamp;
+
+    Leader(Site site, Replica replica, Entry entry) {
+        this.site = site;
+        this.replica = replica;
+        this.entry = entry;
+        term = entry.term();
+        self = entry.primary();
+        phase = entry.giver() == Node.NONE ? Phase.POLLING : Phase.AWAITING;
+        moveProgressNanos = site.loop.nanoTime();
+    }
+
+    boolean serving() {
+        return phase == Phase.SERVING;
+    }
+
+    long saved() {
+        return saved;
+    }
+
+    boolean congested() {
+        return writtenBytes - savedBytes > UNSAVED_BYTES;
+    }
+
+    /** Follows a view that still has this term. */
+    void update(Layout layout, long stableEpoch) {
+        Entry now = layout.entry(replica.shard);
+        boolean revised = now.revision() != entry.revision();
+        entry = now;
+        stable = stableEpoch >= now.fence();
+        if (revised) {
+            reported = false;
+            moveFloor = NOT_YET;
+            moveProgressNanos = site.loop.nanoTime();
+        }
+        // A new incarnation's acknowledgements start afresh. So do a newcomer's, which may have dropped its copy in a
+        // view that was skipped here.
+        feeds.removeIf(feed -> feed.incarnation() != layout.incarnation(feed.node)
+                || (revised && !now.voters().contains(feed.node)));
+        addFeeds(now.voters(), layout);
+        addFeeds(now.target(), layout);
+        if (!now.still()) {
+            site.tickSoon();
+        }
+        step();
+    }
+
+    private void addFeeds(IntList nodes, Layout layout) {
+        for (int node : nodes) {
+            if (node != self && layout.incarnation(node) != 0 && feed(node) == null) {
+                feeds.add(new Feed(site, replica, term, node, layout.incarnation(node)));
+            }
+        }
+    }
+
+    void receive(long from, long session, Item item, long number, byte[] body, int offset, int length) {
+        for (int i = 0; i < feeds.size(); i++) {
+            Feed feed = feeds.get(i);
+            if (!feed.isSession(from, session)) {
+                continue;
+            }
+            if (item == Item.ACK) {
+                feed.acknowledged(number);
+                advance();
+            } else {
+                if (item == Item.CHUNK_TAKEN) {
+                    moveProgressNanos = site.loop.nanoTime();
+                }
+                feed.receive(item, number, new In(body, offset, length));
+                step();
+            }
+            return;
+        }
+    }
+
+    private void step() {
+        if (phase == Phase.POLLING) {
+            poll();
+        }
+        if (adopted()) {
+            feeds.stream().filter(Feed::probed).forEach(Feed::start);
+        }
+        advance();
+    }
+
+    private boolean adopted() {
+        return phase == Phase.STARTING || phase == Phase.SERVING;
+    }
+
+    /** Every saved record is on one of any {@code voters - quorum + 1} intact copies, and on one of all the copies. */
+    private void poll() {
+        int voters = entry.voters().size();
+        int heard = 1;
+        int intact = replica.intact ? 1 : 0;
+        long newest = replica.stamp();
+        int best = self;
+        for (Feed feed : feeds) {
+            if (feed.probed() && entry.voters().contains(feed.node)) {
+                heard++;
+                intact += feed.intact() ? 1 : 0;
+                if (feed.position() > newest) {
+                    newest = feed.position();
+                    best = feed.node;
+                }
+            }
+        }
+        if (heard < voters && (entry.doubted() || intact <= voters - Entry.quorum(voters))) {
+            return;
+        }
+        if (newest < Stamp.of(entry.settled(), 0)) {
+            if (!lossLogged) {
+                LOG.error(
+                        "Shard {} is not served: it was served in term {}, but its newest copy is from term {}."
+                                + " Bring back a node's newer disk, or tell the cluster to accept the data loss",
+                        replica.shard,
+                        entry.settled(),
+                        Stamp.term(newest));
+            }
+            lossLogged = true;
+        } else if (best == self) {
+            adopt();
+        } else {
+            phase = Phase.YIELDED;
+            betterCopy = best;
+        }
+    }
+
+    /** The copy has every record of the giver, which writes no more. */
+    void takeOver(byte[] giversNote) {
+        if (phase == Phase.AWAITING) {
+            note = giversNote;
+            adopt();
+            step();
+        }
+    }
+
+    private void adopt() {
+        phase = Phase.STARTING;
+        replica.intact = true;
+        replica.append(Stamp.of(term, 0), Item.NO_BODY, 0, 0);
+    }
+
+    long write(Out change) {
+        long stamp = replica.stamp() + 1;
+        replica.append(stamp, change.array(), 0, change.size());
+        writtenBytes += change.size() + Long.BYTES;
+        for (int i = 0; i < feeds.size(); i++) {
+            feeds.get(i).send(stamp, change, saved);
+        }
+        return stamp;
+    }
+
+    /** Some copy has more on disk, or the view has changed. */
+    void advance() {
+        long reached = quorumStamp(entry.voters());
+        if (moveFloor != NOT_YET && !entry.target().isEmpty()) {
+            reached = Math.min(reached, quorumStamp(entry.target()));
+        }
+        boolean rose = reached > saved && Stamp.term(reached) == term;
+        if (rose) {
+            saved = reached;
+            countSavedBytes();
+        }
+        if (phase == Phase.STARTING && saved > 0 && stable) {
+            phase = Phase.SERVING;
+            byte[] giversNote = note;
+            note = null;
+            site.listener().serving(replica.shard, giversNote);
+        } else if (rose) {
+            announceSaved();
+        }
+        if (!reported) {
+            reportNews();
+        }
+    }
+
+    void announceSaved() {
+        if (serving()) {
+            site.listener().saved(replica.shard);
+        }
+    }
+
+    private void countSavedBytes() {
+        if (saved >= markStamp) {
+            savedBytes = saved == replica.stamp() ? writtenBytes : markBytes;
+            markStamp = replica.stamp();
+            markBytes = writtenBytes;
+        }
+    }
+
+    /** The highest stamp that a quorum of those nodes have on disk. */
+    private long quorumStamp(IntList nodes) {
+        long first = 0;
+        long second = 0;
+        for (int i = 0; i < nodes.size(); i++) {
+            long stamp = onDisk(nodes.getInt(i));
+            second = Math.max(second, Math.min(first, stamp));
+            first = Math.max(first, stamp);
+        }
+        return Entry.quorum(nodes.size()) == 1 ? first : second;
+    }
+
+    private long onDisk(int node) {
+        if (node == self) {
+            return replica.durable();
+        }
+        Feed feed = feed(node);
+        return feed == null ? 0 : feed.acked();
+    }
+
+    private void reportNews() {
+        if (phase == Phase.YIELDED) {
+            report(Kind.BETTER_COPY, betterCopy);
+        } else if (serving() && !entry.serving()) {
+            report(whole() ? Kind.WHOLE : Kind.SERVING, Node.NONE);
+        } else if (adopted() && (!entry.target().isEmpty() || entry.successor() != Node.NONE)) {
+            if (moveReady()) {
+                report(Kind.MOVE_READY, Node.NONE);
+            }
+        } else if (serving() && !entry.whole() && whole()) {
+            report(Kind.WHOLE, Node.NONE);
+        }
+    }
+
+    private boolean whole() {
+        return entry.voters().intStream().allMatch(this::caughtUp);
+    }
+
+    private boolean moveReady() {
+        int successor = entry.successor();
+        if (moveFloor == NOT_YET
+                && entry.target().intStream().allMatch(node -> entry.voters().contains(node) || caughtUp(node))) {
+            moveFloor = replica.stamp();
+        }
+        return successor == Node.NONE
+                ? quorumStamp(entry.target()) >= moveFloor
+                : caughtUp(successor) && onDisk(successor) >= moveFloor;
+    }
+
+    private boolean caughtUp(int node) {
+        Feed feed = feed(node);
+        return feed == null ? node == self && Stamp.term(replica.durable()) == term : feed.caughtUp();
+    }
+
+    void tick() {
+        feeds.forEach(Feed::tick);
+        if (!serving() || !entry.serving() || reported) {
+            return;
+        }
+        if (site.store.full()) {
+            // A primary must apply every write, so only as a backup can it stop filling its memory.
+            feeds.stream()
+                    .filter(feed -> feed.caughtUp() && entry.voters().contains(feed.node))
+                    .max(Comparator.comparingLong(Feed::acked))
+                    .ifPresent(feed -> report(Kind.DISK_STALLED, feed.node));
+        } else if (!entry.still() && site.loop.nanoTime() - moveProgressNanos > MOVE_PATIENCE_NANOS) {
+            report(Kind.MOVE_STUCK, Node.NONE);
+        }
+        if (!entry.still()) {
+            site.tickSoon();
+        }
+    }
+
+    /** Ends the term. False if the successor cannot be sent all of it. */
+    boolean handOver(int successor) {
+        Feed feed = feed(successor);
+        if (!serving()) {
+            return false;
+        }
+        byte[] lastWords = site.listener().handOver(replica.shard);
+        return feed != null && feed.sendNote(lastWords);
+    }
+
+    private void report(Kind kind, int node) {
+        reported = true;
+        site.outbox.report(new Report(replica.shard, entry.revision(), kind, node));
+    }
+
+    private @Nullable Feed feed(int node) {
+        for (int i = 0; i < feeds.size(); i++) {
+            if (feeds.get(i).node == node) {
+                return feeds.get(i);
+            }
+        }
+        return null;
+    }
+}

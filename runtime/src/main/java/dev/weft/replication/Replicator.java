@@ -1,0 +1,307 @@
+package dev.weft.replication;
+
+import dev.weft.link.Links;
+import dev.weft.loop.Loop;
+import dev.weft.membership.Membership;
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.placement.Entry;
+import dev.weft.placement.History;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import dev.weft.placement.Report;
+import dev.weft.store.Store;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's {@link Shards}. It gives each local copy the role that the view asks for, and routes items to it. */
+public final class Replicator implements Shards {
+    /** A hand-over is a pause for its callers, so one that hangs is ended well inside their five seconds. */
+    private static final long HAND_OVER_NANOS = 3_000_000_000L;
+
+    private static final int CHANGE_BUFFER_BYTES = 1 << 20;
+
+    private final Membership membership;
+    private final StoredMemory memory;
+    private final Site site;
+
+    /** By shard; null where there is no copy. Empty until the first join. */
+    private @Nullable Replica[] replicas = new Replica[0];
+
+    private final List<Replica> held = new ArrayList<>();
+    private final List<Giving> givings = new ArrayList<>();
+    private Layout layout = Layout.EMPTY;
+    private int self = Node.NONE;
+    private Out change = new Out();
+    private boolean writersAwaitDisk;
+
+    /** A hand-over from this node into that term. */
+    private record Giving(int shard, int term, long deadlineNanos) {}
+
+    /** To be made under the loop lock, before the first join. */
+    public Replicator(Loop loop, Links links, Membership membership, Store store, StoredMemory memory) {
+        this.membership = membership;
+        this.memory = memory;
+        site = new Site(loop, store, new Outbox(loop, links, membership), this::tick);
+        links.handle(Links.Lane.REPLICATION, this::receive);
+        links.handle(Links.Lane.BULK, this::receive);
+        store.listen(this::durable);
+        membership.listen(new Membership.Listener() {
+            @Override
+            public void joined() {
+                join(membership.view());
+            }
+
+            @Override
+            public void viewChanged(View before, View now) {
+                if (self != Node.NONE) {
+                    follow(now);
+                }
+            }
+
+            @Override
+            public void expelled(String reason) {
+                leave();
+            }
+        });
+    }
+
+    @Override
+    public boolean serves(int shard) {
+        Replica replica = shard < replicas.length ? replicas[shard] : null;
+        return replica != null && replica.leader != null && replica.leader.serving();
+    }
+
+    @Override
+    public int term(int shard) {
+        return leader(shard).term;
+    }
+
+    @Override
+    public byte @Nullable [] read(int shard, Ref ref) {
+        return served(shard).copy().read(ref);
+    }
+
+    @Override
+    public long write(int shard, Ref ref, byte @Nullable [] value) {
+        change.truncate(0);
+        served(shard).copy().describe(ref, value, change);
+        long stamp = leader(shard).write(change);
+        change = Tail.emptied(change, CHANGE_BUFFER_BYTES);
+        return stamp;
+    }
+
+    @Override
+    public long written(int shard) {
+        return served(shard).stamp();
+    }
+
+    @Override
+    public long saved(int shard, int term) {
+        Leader leader = leader(shard);
+        return term == leader.term ? leader.saved() : served(shard).cuts().last(term);
+    }
+
+    @Override
+    public boolean congested(int shard) {
+        if (site.store.full()) {
+            writersAwaitDisk = true;
+            site.tickSoon();
+            return true;
+        }
+        return leader(shard).congested();
+    }
+
+    @Override
+    public List<Ref> refs(int shard, byte[] prefix) {
+        return served(shard).copy().refs(prefix);
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        site.listen(listener);
+    }
+
+    private Replica served(int shard) {
+        if (!serves(shard)) {
+            throw new IllegalStateException("shard " + shard + " is not served here");
+        }
+        return Objects.requireNonNull(replicas[shard]);
+    }
+
+    private Leader leader(int shard) {
+        return Objects.requireNonNull(served(shard).leader);
+    }
+
+    private void join(View view) {
+        Layout first = (Layout) view.shards();
+        Node node = first.nodes().stream()
+                .filter(each -> each.incarnation() == membership.self())
+                .findAny()
+                .orElseThrow();
+        self = node.id();
+        if (!memory.joined(node)) {
+            held.forEach(replica -> replica.intact = false);
+        }
+        if (replicas.length == 0) {
+            replicas = new Replica[first.count()];
+            Arrays.stream(site.store.shards()).forEach(this::hold);
+        }
+        follow(view);
+    }
+
+    private void leave() {
+        self = Node.NONE;
+        layout = Layout.EMPTY;
+        for (Replica replica : held) {
+            replica.leader = null;
+            replica.seal();
+        }
+        givings.clear();
+        site.outbox.clear();
+    }
+
+    private void hold(int shard) {
+        Replica replica = new Replica(shard, site);
+        replicas[shard] = replica;
+        held.add(replica);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // layouts share their unchanged entries
+    private void follow(View view) {
+        Layout before = layout;
+        layout = (Layout) view.shards();
+        for (int shard = 0; shard < replicas.length; shard++) {
+            Entry entry = layout.entry(shard);
+            if (before.count() > 0 && entry == before.entry(shard)) {
+                continue;
+            }
+            if (replicas[shard] == null && entry.involves(self)) {
+                hold(shard);
+            }
+            if (replicas[shard] != null) {
+                memory.note(History.Line.of(shard, layout));
+            }
+        }
+        memory.noted(view.epoch());
+        site.outbox.forgetEvicted(view);
+        site.shareTailsAmong(held.size());
+        // Old roles all end first, so that no listener hears of one shard while another is still wrongly served.
+        held.forEach(this::endBrokenRoles);
+        held.forEach(this::handOverIfAsked);
+        held.removeIf(this::dropIfMoved);
+        for (Replica replica : held) {
+            if (layout.entry(replica.shard).primary() == self) {
+                if (replica.leader == null) {
+                    replica.leader = new Leader(site, replica, layout.entry(replica.shard));
+                }
+                replica.leader.update(layout, view.stableEpoch());
+            }
+        }
+    }
+
+    /** Applying a view with a later term is what seals a copy against the earlier ones. */
+    private void endBrokenRoles(Replica replica) {
+        Entry entry = layout.entry(replica.shard);
+        if (replica.leader != null && replica.leader.term != entry.term() && entry.giver() != self) {
+            replica.leader = null;
+        }
+        boolean takingOver = entry.primary() == self && entry.giver() != Node.NONE;
+        int followed = takingOver ? entry.term() - 1 : entry.term();
+        if (replica.follower != null && (replica.follower.term() != followed || !entry.involves(self))) {
+            replica.seal();
+        }
+    }
+
+    private void handOverIfAsked(Replica replica) {
+        Entry entry = layout.entry(replica.shard);
+        if (entry.giver() == self && replica.leader != null) {
+            boolean sent = replica.leader.handOver(entry.primary());
+            replica.leader = null;
+            givings.add(new Giving(replica.shard, entry.term(), site.loop.nanoTime() + (sent ? HAND_OVER_NANOS : 0)));
+            site.tickSoon();
+        }
+    }
+
+    /** A copy that no longer counts is kept until the shard is whole without it, in case an operator needs it. */
+    private boolean dropIfMoved(Replica replica) {
+        Entry entry = layout.entry(replica.shard);
+        boolean moved = !entry.involves(self) && entry.serving() && entry.whole();
+        if (moved) {
+            replicas[replica.shard] = null;
+            site.store.drop(replica.shard);
+        }
+        return moved;
+    }
+
+    private void receive(long from, In message) {
+        while (message.remaining() > 0) {
+            Item item = Item.read(message);
+            Replica replica = replicas[message.count()];
+            long session = message.varint();
+            long number = message.i64();
+            int length = message.count();
+            int offset = message.skip(length);
+            if (replica == null) {
+                continue;
+            }
+            if (item == Item.PROBE) {
+                probed(replica, from, session, (int) number);
+            } else if (item.isForLeader()) {
+                if (replica.leader != null) {
+                    replica.leader.receive(from, session, item, number, message.array(), offset, length);
+                }
+            } else if (replica.follower != null && replica.follower.isSession(from, session)) {
+                replica.follower.receive(item, number, message.array(), offset, length);
+            }
+        }
+    }
+
+    /** This view is as new as the sender's, so a probe that does not match it is out of date. */
+    private void probed(Replica replica, long from, long session, int term) {
+        Entry entry = layout.entry(replica.shard);
+        if (entry.term() == term && layout.primary(replica.shard) == from && entry.involves(self)) {
+            replica.seal();
+            replica.follower = new Follower(site, replica, from, session, term);
+        }
+    }
+
+    private void durable(long position) {
+        site.diskQueue.durable(position);
+        if (writersAwaitDisk && !site.store.full()) {
+            writersAwaitDisk = false;
+            forEachLeader(Leader::announceSaved);
+        }
+    }
+
+    private void tick() {
+        forEachLeader(Leader::tick);
+        givings.removeIf(giving -> {
+            Entry entry = layout.entry(giving.shard);
+            return entry.term() != giving.term || entry.giver() != self;
+        });
+        for (Giving giving : givings) {
+            if (site.loop.nanoTime() - giving.deadlineNanos >= 0) {
+                long revision = layout.entry(giving.shard).revision();
+                site.outbox.report(new Report(giving.shard, revision, Report.Kind.HAND_OVER_STUCK, Node.NONE));
+            }
+        }
+        if (!givings.isEmpty() || writersAwaitDisk) {
+            site.tickSoon();
+        }
+    }
+
+    private void forEachLeader(Consumer<Leader> action) {
+        for (Replica replica : held) {
+            if (replica.leader != null) {
+                action.accept(replica.leader);
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.weft.replication;
+
+import dev.weft.loop.Loop;
+import dev.weft.store.Store;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What all of a node's copies share. */
+final class Site {
+    private static final long TICK_NANOS = 100_000_000;
+    private static final int ALL_TAILS_BYTES = 12 << 20;
+
+    final Loop loop;
+    final Store store;
+    final Outbox outbox;
+    final DiskQueue diskQueue = new DiskQueue();
+
+    private Shards.@Nullable Listener listener;
+    private final Runnable tick;
+    private boolean tickDue;
+    private long lastSession;
+    private int tailBytes = 4 << 10;
+
+    Site(Loop loop, Store store, Outbox outbox, Runnable tick) {
+        this.loop = loop;
+        this.store = store;
+        this.outbox = outbox;
+        this.tick = tick;
+    }
+
+    /** There is one listener, as a hand-over has one note. */
+    void listen(Shards.Listener only) {
+        if (listener != null) {
+            throw new IllegalStateException("the shards already have a listener");
+        }
+        listener = only;
+    }
+
+    Shards.Listener listener() {
+        return Objects.requireNonNull(listener, "the shards need a listener before the node joins");
+    }
+
+    long newSession() {
+        return ++lastSession;
+    }
+
+    int tailBytes() {
+        return tailBytes;
+    }
+
+    void shareTailsAmong(int copies) {
+        tailBytes = Math.clamp(ALL_TAILS_BYTES / Math.max(1, copies), 4 << 10, 500 << 10);
+    }
+
+    /** There is one timer, and it runs only while something waits for time to pass. */
+    void tickSoon() {
+        if (!tickDue) {
+            tickDue = true;
+            loop.schedule(TICK_NANOS, () -> {
+                tickDue = false;
+                tick.run();
+            });
+        }
+    }
+}

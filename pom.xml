@@ -19,6 +19,8 @@
     <module>api</module>
     <module>runtime</module>
     <module>controller</module>
+    <module>local</module>
+    <module>cli</module>
   </modules>
 
   <properties>
@@ -71,6 +73,9 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--add-opens java.base/java.lang=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
+          <systemPropertyVariables>
+            <weft.home>${maven.multiModuleProjectDirectory}/cli/target/dist</weft.home>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -1,0 +1,22 @@
+package dev.weft.cli;
+
+import dev.weft.local.UserError;
+import dev.weft.objects.AppCode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The option that names an application. */
+final class AppOption {
+    @Option(
+            names = "--app",
+            required = true,
+            paramLabel = "APP.jar",
+            description = "The application's jar. Repeat it for each library that the application needs.")
+    List<Path> jars = new ArrayList<>();
+
+    AppCode load() {
+        return UserError.ifRefused(() -> AppCode.load(jars));
+    }
+}

@@ -1,0 +1,40 @@
+package dev.weft.cli;
+
+import com.google.gson.GsonBuilder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Results go to standard output; progress and errors go to standard error. */
+final class Console {
+    private Console() {}
+
+    static void say(String line) {
+        System.err.println("weft: " + line);
+    }
+
+    static void printJson(Object value) {
+        System.out.println(new GsonBuilder()
+                .setPrettyPrinting()
+                .disableHtmlEscaping()
+                .create()
+                .toJson(value));
+    }
+
+    /** The first row is the heading. Control characters in a cell are shown as question marks. */
+    static void printTable(List<List<Object>> rows) {
+        int[] widths = new int[rows.getFirst().size()];
+        for (List<Object> row : rows) {
+            Arrays.setAll(widths, i -> Math.max(widths[i], row.get(i).toString().length()));
+        }
+        for (List<Object> row : rows) {
+            System.out.println(IntStream.range(0, widths.length)
+                    .mapToObj(i -> row.get(i)
+                            + " ".repeat(widths[i] - row.get(i).toString().length()))
+                    .collect(Collectors.joining("  "))
+                    .replaceAll("\\p{Cntrl}", "?")
+                    .stripTrailing());
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.weft.cli;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.UserError;
+import dev.weft.model.Address;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+
+/** Checks and defaults for the address on which a process listens. */
+final class Hosts {
+    static final String LOOPBACK = "127.0.0.1";
+
+    private Hosts() {}
+
+    static InetAddress resolve(String host) {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new UserError("cannot find the host \"" + host + "\"; check its name, or give its address", e);
+        }
+    }
+
+    /** Refuses an address that this process cannot listen on, or that the cluster's other machines cannot call. */
+    static void requireUsable(Address address, ClusterConfig config) {
+        InetAddress host = resolve(address.host());
+        if (host.isAnyLocalAddress()
+                || (host.isLoopbackAddress() && !controllerHost(config).isLoopbackAddress())) {
+            throw new UserError("other machines cannot reach " + address.host()
+                    + "; give an address of this machine that they can, such as " + facing(config));
+        }
+        if (!canBind(host, 0)) {
+            throw new UserError(address.host() + " is not an address of this machine; give one that is");
+        }
+        if (!canBind(host, address.port())) {
+            throw new UserError("port " + address.port() + " of " + address.host()
+                    + " is in use or reserved; stop the process that has it, or choose another port");
+        }
+    }
+
+    /** This machine's address on its route to the controllers: loopback if they are on loopback. */
+    static String facing(ClusterConfig config) {
+        // Connecting a datagram socket looks up the route and sends nothing.
+        try (DatagramSocket socket = new DatagramSocket()) {
+            socket.connect(new InetSocketAddress(
+                    controllerHost(config), config.controllers().getFirst().port()));
+            return socket.getLocalAddress().getHostAddress();
+        } catch (SocketException e) {
+            throw new UserError("this machine has no route to the controllers " + config.controllers(), e);
+        }
+    }
+
+    /** The name of a machine that the user has not named. */
+    static String defaultMachine(String host) {
+        return resolve(host).isLoopbackAddress() ? "localhost" : host;
+    }
+
+    private static InetAddress controllerHost(ClusterConfig config) {
+        return resolve(config.controllers().getFirst().host());
+    }
+
+    private static boolean canBind(InetAddress host, int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, host)) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.weft.cli;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.Installation;
+import dev.weft.local.Role;
+import dev.weft.local.Server;
+import dev.weft.local.Supervisor;
+import dev.weft.local.UserError;
+import dev.weft.model.Address;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "machine",
+        description = "Runs this machine's nodes, and its controller if it has one. Restarts any that die.")
+final class MachineCommand implements Callable<Integer> {
+    static final int FIRST_NODE_PORT = 7401;
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Mixin
+    AppOption app = new AppOption();
+
+    @Option(names = "--nodes", required = true, paramLabel = "N", description = "How many nodes to run here.")
+    int nodes;
+
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "Where the other machines reach this one. Default: its address on the route to the"
+                    + " controllers.")
+    @Nullable
+    String host;
+
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            converter = Names.class,
+            description = "The machine's name, the same at each start. Its nodes are NAME-1, NAME-2 and so on."
+                    + " Default: its host.")
+    @Nullable
+    String name;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "The first node's port; the others count up from it. Default: ${DEFAULT-VALUE}.")
+    int port = FIRST_NODE_PORT;
+
+    @Option(
+            names = "--data",
+            paramLabel = "FOLDER",
+            description = "Holds a folder for each process. Default: DIR/data.")
+    @Nullable
+    Path data;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (nodes < 0 || port < 1 || (long) port + nodes > 65_536) {
+            throw new UserError("--nodes " + nodes + " from --port " + port + " is not a range of ports");
+        }
+        // Refuses a missing or broken jar once, and not at each restart of each node.
+        app.load();
+        Map<String, ProcessBuilder> commands = commands(dir.config());
+        if (commands.isEmpty()) {
+            throw new UserError(
+                    "no controller has this machine's address and --nodes is 0, so there is nothing to run");
+        }
+        Supervisor supervisor = new Supervisor(System.out::println);
+        Serving.atExit(() -> {
+            supervisor.close();
+            // An orderly stop is a success, whichever signal asked for it.
+            Runtime.getRuntime().halt(0);
+        });
+        commands.forEach(supervisor::add);
+        Serving.untilStopped();
+        return 0;
+    }
+
+    private Map<String, ProcessBuilder> commands(ClusterConfig config) {
+        String here = host != null ? host : Hosts.facing(config);
+        String machine = name != null ? name : Hosts.defaultMachine(here);
+        Path dataRoot = Objects.requireNonNullElse(data, dir.path.resolve("data"));
+        Installation weft = Installation.current();
+        Map<String, ProcessBuilder> commands = new LinkedHashMap<>();
+        for (int index = 0; index < config.controllers().size(); index++) {
+            Address address = config.controllers().get(index);
+            if (Hosts.resolve(address.host()).equals(Hosts.resolve(here))) {
+                Hosts.requireUsable(address, config);
+                String controller = ControllerCommand.name(index);
+                List<String> args = Server.controllerArgs(dir.path, machine, address, dataRoot.resolve(controller));
+                commands.put(controller, weft.command(Role.CONTROLLER, List.of(), args));
+            }
+        }
+        for (int index = 0; index < nodes; index++) {
+            Address address = new Address(here, port + index);
+            Hosts.requireUsable(address, config);
+            if (config.controllers().contains(address)) {
+                throw new UserError(address + " is a controller's; give the nodes other ports with --port");
+            }
+            String node = machine + "-" + (index + 1);
+            List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataRoot.resolve(node), app.jars);
+            commands.put(node, weft.command(Role.NODE, heapShare(), args));
+        }
+        return commands;
+    }
+
+    /** A JVM's default, a quarter of the memory, would let many nodes together promise more than there is. */
+    private List<String> heapShare() {
+        return List.of("-XX:MaxRAMPercentage=" + 70.0 / nodes);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.weft.cli;
+
+import dev.weft.config.ConfigException;
+import dev.weft.local.UserError;
+import dev.weft.membership.AdminException;
+import dev.weft.model.Address;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+
+/** The entry point of every Weft process. */
+@Command(
+        name = "weft",
+        description = "Runs Java programs whose threads, locks and interrupts span machines.",
+        synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
+            ClusterCommand.class,
+            RunCommand.class,
+            ClasspathCommand.class,
+            InitCommand.class,
+            MachineCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            AcceptDataLossCommand.class,
+            NodeCommand.class,
+            ControllerCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Shows Weft's version.")
+    boolean version;
+
+    private Main() {}
+
+    public static void main(String[] args) throws Throwable {
+        CommandLine weft = commandLine(args);
+        int code = weft.execute(args);
+        CommandLine run = weft.getSubcommands().get("run");
+        if (run != null && run.getExecutionResult() instanceof Program program) {
+            // From here on the JVM behaves, and ends, as it would under `java MAIN`.
+            program.run();
+        } else {
+            System.exit(code);
+        }
+    }
+
+    private static CommandLine commandLine(String[] args) {
+        CommandLine weft = new CommandLine(new Main());
+        weft.getCommandSpec().version("weft " + Main.class.getPackage().getImplementationVersion());
+        // Modelling a command costs time and memory, so a node does not pay for the others.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(weft::addSubcommand);
+        CommandLine run = weft.getSubcommands().get("run");
+        if (run != null) {
+            run.setStopAtPositional(true);
+        }
+        return weft.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(100)
+                .registerConverter(Address.class, Main::address)
+                .setParameterExceptionHandler(Main::explainUsage)
+                .setExecutionExceptionHandler(Main::explainFailure);
+    }
+
+    private static Address address(String text) {
+        try {
+            return Address.parse(text.strip());
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
+    }
+
+    private static int explainUsage(CommandLine.ParameterException e, String[] args) {
+        CommandLine command = e.getCommandLine();
+        CommandSpec spec = command.getCommandSpec();
+        Console.say(String.valueOf(e.getMessage()));
+        if (!spec.subcommands().isEmpty()) {
+            command.usage(System.err);
+        } else {
+            CommandLine.UnmatchedArgumentException.printSuggestions(e, command.getErr());
+            System.err.println("See `" + spec.qualifiedName() + " --help`.");
+        }
+        return spec.exitCodeOnInvalidInput();
+    }
+
+    private static int explainFailure(Exception e, CommandLine command, CommandLine.ParseResult parsed)
+            throws Exception {
+        if (e instanceof UserError || e instanceof ConfigException || e instanceof AdminException) {
+            Console.say(String.valueOf(e.getMessage()));
+            return 1;
+        }
+        throw e;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.weft.cli;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.Server;
+import dev.weft.model.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node in the foreground. `weft machine` and `weft cluster` use this.")
+final class NodeCommand implements Callable<Integer> {
+    /** A node outwaits any outage of the controllers. */
+    private static final Duration JOIN_LIMIT = Duration.ofDays(3650);
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Mixin
+    AppOption app = new AppOption();
+
+    @Option(
+            names = "--name",
+            required = true,
+            paramLabel = "NAME",
+            converter = Names.class,
+            description = "The node's name: unique, and the same at each start.")
+    String name = "";
+
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            converter = Names.class,
+            description = "Nodes of one machine hold no two copies of an object. Default: the host of --listen.")
+    @Nullable
+    String machine;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Where the others reach this node. Default: ${DEFAULT-VALUE}.")
+    Address listen = new Address(Hosts.LOOPBACK, MachineCommand.FIRST_NODE_PORT);
+
+    @Option(names = "--data", paramLabel = "FOLDER", description = "Its data folder. Default: DIR/data/NAME.")
+    @Nullable
+    Path data;
+
+    @Override
+    public Integer call() throws Exception {
+        ClusterConfig config = dir.config();
+        Hosts.requireUsable(listen, config);
+        MemberOptions options = MemberOptions.node(
+                config,
+                name,
+                Objects.requireNonNullElse(machine, Hosts.defaultMachine(listen.host())),
+                listen,
+                Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name)),
+                app.load());
+        Member member = Serving.start(name, () -> Member.start(options));
+        Serving.atExit(member::close);
+        System.out.println(Server.startedLine(name, listen));
+        Serving.join(name, member, JOIN_LIMIT);
+        Serving.untilStopped();
+        return 0;
+    }
+}

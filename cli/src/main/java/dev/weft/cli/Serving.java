@@ -1,0 +1,41 @@
+package dev.weft.cli;
+
+import dev.weft.local.UserError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+
+/** What the commands that run until they are stopped have in common. */
+final class Serving {
+    private Serving() {}
+
+    /** Starts a node, client or controller. Whatever keeps it from starting is the operator's to mend. */
+    static <T> T start(String name, Callable<T> start) {
+        try {
+            return start.call();
+        } catch (IOException | UncheckedIOException | IllegalArgumentException | IllegalStateException e) {
+            throw new UserError(name + " cannot start: " + e.getMessage(), e);
+        } catch (RuntimeException e) {
+            throw e;
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static void join(String name, Member member, Duration limit) {
+        start(name, () -> {
+            member.awaitJoined(limit);
+            return member;
+        });
+    }
+
+    static void atExit(Runnable stop) {
+        Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+    }
+
+    /** Never returns: a signal ends the JVM. */
+    static void untilStopped() throws InterruptedException {
+        Thread.currentThread().join();
+    }
+}

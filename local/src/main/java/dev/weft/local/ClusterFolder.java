@@ -1,0 +1,174 @@
+package dev.weft.local;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonParseException;
+import dev.weft.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local cluster's files: its {@link ClusterConfig}, its {@link Roster}, the application in {@code app/}, and each
+ * process's {@code data/NAME/} and {@code logs/NAME.log}.
+ */
+final class ClusterFolder {
+    private static final int FORMAT = 1;
+    private static final Gson GSON = new GsonBuilder().setPrettyPrinting().create();
+
+    /** A JVM may hold only one lock on a file, whichever thread asks. */
+    private static final Object JVM_LOCK = new Object();
+
+    private record Stored(
+            int format, long checksum, @Nullable Roster roster) {}
+
+    /** Work that needs the folder to itself. */
+    interface Change<T> {
+        T apply() throws IOException;
+    }
+
+    private final Path dir;
+
+    ClusterFolder(Path dir) {
+        this.dir = dir.toAbsolutePath().normalize();
+    }
+
+    Path dir() {
+        return dir;
+    }
+
+    boolean isUsed() {
+        return Files.exists(rosterFile());
+    }
+
+    /** Runs the change while no other command changes this cluster. Readers need no lock: files change by rename. */
+    <T> T locked(Change<T> change) {
+        synchronized (JVM_LOCK) {
+            try {
+                Files.createDirectories(dir.resolve("logs"));
+                try (FileChannel file = FileChannel.open(
+                                dir.resolve("local.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                        FileLock _ = file.lock()) {
+                    return change.apply();
+                }
+            } catch (IOException e) {
+                throw new UserError("cannot write in " + dir + " (" + e + "); give a folder that you may write", e);
+            }
+        }
+    }
+
+    Roster read() {
+        try {
+            Stored stored = GSON.fromJson(Files.readString(rosterFile()), Stored.class);
+            if (stored != null && stored.format() > FORMAT) {
+                throw new UserError(rosterFile() + " was written by a later Weft; use that one");
+            }
+            if (stored == null || stored.roster() == null || stored.checksum() != checksum(stored.roster())) {
+                throw new JsonParseException("wrong checksum");
+            }
+            return stored.roster();
+        } catch (NoSuchFileException e) {
+            throw new UserError(dir + " holds no local cluster; start one there with `weft cluster up`", e);
+        } catch (IOException | JsonParseException e) {
+            throw new UserError("cannot read " + rosterFile() + " (" + e.getMessage() + "); restore it from a copy", e);
+        }
+    }
+
+    void write(Roster roster) throws IOException {
+        Path draft = dir.resolve("local.json.new");
+        Files.writeString(draft, GSON.toJson(new Stored(FORMAT, checksum(roster), roster)));
+        force(draft);
+        Files.move(draft, rosterFile(), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    LocalProcess describe(Roster roster, Roster.Entry entry) {
+        boolean ours = !runsInAnotherFolder(entry.pid());
+        return new LocalProcess(
+                entry.name(),
+                entry.role(),
+                roster.machineOf(entry),
+                entry.address(),
+                dir.resolve("data").resolve(entry.name()),
+                dir.resolve("logs").resolve(entry.name() + ".log"),
+                ours ? entry.pid() : 0,
+                entry.startTicks());
+    }
+
+    /** A copied folder lists its original's processes, which are not ours to stop. */
+    private boolean runsInAnotherFolder(long pid) {
+        try {
+            return !Files.isSameFile(Path.of("/proc/" + pid + "/cwd"), dir);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    List<Path> app(Roster roster) {
+        return IntStream.rangeClosed(1, roster.jars()).mapToObj(this::jar).toList();
+    }
+
+    /** Keeps a copy, so that a restarted node runs the same code as the others, whatever was rebuilt meanwhile. */
+    void installApp(List<Path> jars) throws IOException {
+        Path draft = dir.resolve("app.new");
+        Folders.delete(draft);
+        Files.createDirectories(draft);
+        for (int i = 0; i < jars.size(); i++) {
+            Folders.copy(jars.get(i), draft.resolve(jar(i + 1).getFileName()));
+        }
+        Folders.delete(dir.resolve("app"));
+        Files.move(draft, dir.resolve("app"));
+    }
+
+    /** Replaces the configuration. If that is cut short, {@link #finishReplacingConfig} completes it. */
+    void replaceConfig(ClusterConfig config) throws IOException {
+        Path draft = dir.resolve("config.draft");
+        Folders.delete(draft);
+        config.save(draft);
+        Files.move(draft, dir.resolve("config.new"), StandardCopyOption.ATOMIC_MOVE);
+        finishReplacingConfig();
+    }
+
+    void finishReplacingConfig() throws IOException {
+        Path staged = dir.resolve("config.new");
+        if (Files.isDirectory(staged)) {
+            try (Stream<Path> files = Files.list(staged)) {
+                for (Path file : files.toList()) {
+                    Files.move(file, dir.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+                }
+            }
+            Files.delete(staged);
+            force(dir);
+        }
+    }
+
+    private Path jar(int number) {
+        return dir.resolve("app").resolve("app-" + number + ".jar");
+    }
+
+    private Path rosterFile() {
+        return dir.resolve("local.json");
+    }
+
+    private static void force(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static long checksum(Roster roster) {
+        CRC32C crc = new CRC32C();
+        crc.update(GSON.toJson(roster).getBytes(StandardCharsets.UTF_8));
+        return crc.getValue();
+    }
+}

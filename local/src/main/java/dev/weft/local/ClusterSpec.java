@@ -1,0 +1,49 @@
+package dev.weft.local;
+
+import dev.weft.config.ClusterConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The cluster to start.
+ *
+ * @param app the application's jars
+ * @param machines how many pretend machines the processes are dealt out to; 0 gives each process its own
+ * @param jvmOptions added for every process, clients too
+ * @param launchHook may change each node's and controller's command just before it starts
+ */
+public record ClusterSpec(
+        int nodes,
+        List<Path> app,
+        int machines,
+        List<String> jvmOptions,
+        BiConsumer<LocalProcess, ProcessBuilder> launchHook) {
+
+    public ClusterSpec {
+        if (nodes < 1 || nodes > ClusterConfig.MAX_NODES) {
+            throw new UserError("--nodes takes 1 to " + ClusterConfig.MAX_NODES + ", not " + nodes);
+        }
+        if (machines < 0 || machines > nodes) {
+            throw new UserError("--machines takes at most the number of nodes, " + nodes + ", not " + machines);
+        }
+        app = List.copyOf(app);
+        jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    public static ClusterSpec of(int nodes, List<Path> app) {
+        return new ClusterSpec(nodes, app, 0, List.of(), (process, command) -> {});
+    }
+
+    public ClusterSpec withMachines(int count) {
+        return new ClusterSpec(nodes, app, count, jvmOptions, launchHook);
+    }
+
+    public ClusterSpec withJvmOptions(List<String> options) {
+        return new ClusterSpec(nodes, app, machines, options, launchHook);
+    }
+
+    public ClusterSpec withLaunchHook(BiConsumer<LocalProcess, ProcessBuilder> hook) {
+        return new ClusterSpec(nodes, app, machines, jvmOptions, hook);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.weft.local;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.config.Credentials;
+import dev.weft.model.Address;
+import dev.weft.objects.AppCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+
+/** Makes a folder ready for {@code cluster up}: new, stopped, or partly running. The caller holds its lock. */
+record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
+
+    void run() throws IOException {
+        folder.finishReplacingConfig();
+        folder.write((folder.isUsed() ? resume(folder.read()) : create()).grownTo(Role.NODE, spec.nodes(), ports));
+    }
+
+    private Roster create() throws IOException {
+        if (ClusterConfig.exists(folder.dir())) {
+            throw new UserError(folder.dir() + " holds a cluster that `weft cluster up` did not make; start its"
+                    + " processes with `weft machine`, or choose another folder");
+        }
+        if (Files.exists(folder.dir().resolve("app"))
+                || Files.exists(folder.dir().resolve("data"))) {
+            throw new UserError(folder.dir() + " has an app or data folder that is not Weft's; choose another folder");
+        }
+        Roster roster = new Roster(spec.machines(), spec.app().size(), List.of())
+                .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports);
+        ClusterConfig config = ClusterConfig.create(roster.controllerAddresses(), spec.nodes());
+        folder.write(roster);
+        folder.replaceConfig(config);
+        folder.installApp(spec.app());
+        return roster;
+    }
+
+    private Roster resume(Roster roster) throws IOException {
+        int nodes = roster.withRole(Role.NODE).size();
+        if (spec.nodes() < nodes) {
+            throw new UserError(folder.dir() + " holds the data of " + nodes + " nodes; give --nodes " + nodes
+                    + ", or choose another folder");
+        }
+        if (spec.machines() != 0 && spec.machines() != roster.machines()) {
+            throw new UserError(folder.dir() + " was made with other machines; leave --machines out");
+        }
+        if (roster.entries().stream()
+                .anyMatch(entry -> folder.describe(roster, entry).alive())) {
+            if (!AppCode.load(spec.app())
+                    .digest()
+                    .equals(AppCode.load(folder.app(roster)).digest())) {
+                throw new UserError("the cluster in " + folder.dir() + " is running other application code; stop it"
+                        + " with `weft cluster down` first");
+            }
+            return roster;
+        }
+        folder.installApp(spec.app());
+        return onFreePorts(new Roster(roster.machines(), spec.app().size(), roster.entries()));
+    }
+
+    /** Whoever has the old ports may be a copy of this cluster, so new ports come with new keys: the two never mix. */
+    private Roster onFreePorts(Roster roster) throws IOException {
+        ClusterConfig old = ClusterConfig.load(folder.dir());
+        if (old.controllers().equals(roster.controllerAddresses())
+                && roster.entries().stream().allMatch(entry -> ports.tryReserve(entry.port()))) {
+            return roster;
+        }
+        Roster moved = roster.withEntries(roster.entries().stream()
+                .map(entry -> entry.onPort(ports.reserveAny()))
+                .toList());
+        List<Address> controllers = moved.controllerAddresses();
+        Credentials keys = ClusterConfig.create(controllers, old.nodes()).credentials();
+        folder.replaceConfig(new ClusterConfig(old.id(), controllers, old.nodes(), old.shards(), keys));
+        return moved;
+    }
+}

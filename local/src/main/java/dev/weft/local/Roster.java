@@ -1,0 +1,77 @@
+package dev.weft.local;
+
+import dev.weft.model.Address;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a local cluster remembers of itself, in {@code local.json}. It holds no paths, so its folder can move.
+ *
+ * @param machines as in {@link ClusterSpec}
+ * @param jars how many the application has
+ */
+record Roster(int machines, int jars, List<Entry> entries) {
+    static final int CONTROLLERS = 3;
+
+    /** One process. Its pid is 0 until it has been started. */
+    record Entry(Role role, int number, int port, long pid, long startTicks) {
+        String name() {
+            return role + "-" + number;
+        }
+
+        Entry onPort(int newPort) {
+            return new Entry(role, number, newPort, 0, 0);
+        }
+
+        Entry startedAs(long newPid, long newStartTicks) {
+            return new Entry(role, number, port, newPid, newStartTicks);
+        }
+
+        Address address() {
+            return new Address(Ports.HOST, port);
+        }
+    }
+
+    String machineOf(Entry entry) {
+        if (machines > 0) {
+            return "machine-" + ((entry.number() - 1) % machines + 1);
+        }
+        return entry.role() == Role.NODE ? "machine-" + entry.number() : "machine-c" + entry.number();
+    }
+
+    List<Entry> withRole(Role role) {
+        return entries.stream().filter(entry -> entry.role() == role).toList();
+    }
+
+    List<Address> controllerAddresses() {
+        return withRole(Role.CONTROLLER).stream().map(Entry::address).toList();
+    }
+
+    Entry entry(String name) {
+        return entries.stream()
+                .filter(entry -> entry.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new UserError(
+                        "the cluster has no process named \"" + name + "\"; `weft cluster status` lists them"));
+    }
+
+    /** Replaces the entry of that name. */
+    Roster with(Entry changed) {
+        return withEntries(entries.stream()
+                .map(entry -> entry.name().equals(changed.name()) ? changed : entry)
+                .toList());
+    }
+
+    Roster withEntries(List<Entry> newEntries) {
+        return new Roster(machines, jars, newEntries);
+    }
+
+    /** Adds processes of that role, on fresh ports, until there are {@code count}. */
+    Roster grownTo(Role role, int count, Ports ports) {
+        List<Entry> grown = new ArrayList<>(entries);
+        for (int number = withRole(role).size() + 1; number <= count; number++) {
+            grown.add(new Entry(role, number, ports.reserveAny(), 0, 0));
+        }
+        return withEntries(grown);
+    }
+}

@@ -1,0 +1,290 @@
+package dev.weft.store;
+
+import dev.weft.model.Ref;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries whose hashes share their top {@link #depth} bits, packed in one array.
+ *
+ * <p>An entry is its key's length (4 bytes), its room and its value's length (2 bytes each), the key, and the room,
+ * which holds the value. A value that outgrows its room moves to the end of the array, and a full array is repacked. So
+ * memory is reused without an allocator, and no step copies more than one bucket.
+ */
+final class Bucket {
+    /** A longer value gets an array of its own. */
+    static final int MAX_INLINE = 4096;
+
+    /** A bucket splits when its entries take more than this. */
+    static final int MAX_BYTES = 128 << 10;
+
+    private static final int HEADER = 8;
+    private static final int MAX_ENTRIES = 352;
+
+    final int depth;
+
+    /** Open addressing. A slot is 0, or an entry's hash above its offset plus one. At most three quarters are used. */
+    private long[] slots = new long[4];
+
+    /** Beside each slot, its value if that is not inline. */
+    private @Nullable Large @Nullable [] large;
+
+    private byte[] data = Bytes.NONE;
+    private int end;
+    private int liveBytes;
+    private int count;
+
+    Bucket(int depth) {
+        this.depth = depth;
+    }
+
+    /** What its entries take, without the large values. */
+    int bytes() {
+        return liveBytes;
+    }
+
+    boolean crowded() {
+        return count >= MAX_ENTRIES || (liveBytes > MAX_BYTES && count > 8);
+    }
+
+    /** The key's slot, or -1. */
+    int find(int hash, Slice key) {
+        int mask = slots.length - 1;
+        for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+            if (hash(slot) == hash) {
+                int from = entry(slot) + HEADER;
+                int to = from + keyLength(entry(slot));
+                if (Arrays.equals(data, from, to, key.array(), key.offset(), key.offset() + key.length())) {
+                    return slot;
+                }
+            }
+        }
+        return -1;
+    }
+
+    Slice key(int slot) {
+        return new Slice(data, entry(slot) + HEADER, keyLength(entry(slot)));
+    }
+
+    Slice value(int slot) {
+        Large own = large(slot);
+        int entry = entry(slot);
+        byte[] array = own == null ? data : own.bytes;
+        int offset = own == null ? entry + HEADER + keyLength(entry) : 0;
+        return new Slice(array, offset, own == null ? Bytes.i32(data, entry + 4) >>> 16 : array.length);
+    }
+
+    /** The value, for changing in place. */
+    Slice writableValue(int slot) {
+        Large own = large(slot);
+        if (own != null && own.lent) {
+            setLarge(slot, new Large(own.bytes.clone()));
+        }
+        return value(slot);
+    }
+
+    /** A large value's own array, which from now on never changes; null if the value is inline. */
+    byte @Nullable [] lend(int slot) {
+        Large own = large(slot);
+        if (own == null) {
+            return null;
+        }
+        own.lent = true;
+        return own.bytes;
+    }
+
+    /** Sets the value in the key's slot, or in a new one if that is -1. A whole large array is kept, not copied. */
+    void put(int slot, int hash, Slice key, Slice value, boolean keepArray) {
+        if (value.length() <= MAX_INLINE) {
+            put(slot, hash, key, value, null);
+        } else {
+            put(slot, hash, key, Slice.of(Bytes.NONE), new Large(keepArray ? value.array() : value.toBytes()));
+        }
+    }
+
+    private void put(int found, int hash, Slice key, Slice inline, @Nullable Large own) {
+        int slot = found;
+        if (slot >= 0 && (inline.length() > room(entry(slot)) || inline.length() + 64 < room(entry(slot)) / 2)) {
+            remove(slot);
+            slot = -1;
+        }
+        if (slot < 0) {
+            slot = insert(hash, key, roomFor(inline.length()));
+        }
+        int entry = entry(slot);
+        Bytes.setI32(data, entry + 4, inline.length() << 16 | room(entry));
+        inline.copyTo(data, entry + HEADER + key.length());
+        setLarge(slot, own);
+    }
+
+    void remove(int slot) {
+        liveBytes -= span(entry(slot));
+        count--;
+        int mask = slots.length - 1;
+        int hole = slot;
+        for (int next = (hole + 1) & mask; slots[next] != 0; next = (next + 1) & mask) {
+            if (((next - hash(next)) & mask) >= ((next - hole) & mask)) {
+                slots[hole] = slots[next];
+                setLarge(hole, large(next));
+                hole = next;
+            }
+        }
+        slots[hole] = 0;
+        setLarge(hole, null);
+        if (liveBytes < data.length / 4) {
+            repack(0);
+        }
+    }
+
+    /** A new bucket with the entries that have this next bit of the hash. */
+    Bucket half(int bit) {
+        Bucket half = new Bucket(depth + 1);
+        half.reserve(liveBytes / 2);
+        for (int slot = 0; slot < slots.length; slot++) {
+            if (slots[slot] != 0 && (hash(slot) >>> (31 - depth) & 1) == bit) {
+                Large own = large(slot);
+                half.put(-1, hash(slot), key(slot), own == null ? value(slot) : Slice.of(Bytes.NONE), own);
+            }
+        }
+        return half;
+    }
+
+    /** Each entry's unsigned hash, shifted left by 31, with its slot in the low bits; ascending. */
+    long[] inHashOrder() {
+        long[] order = new long[count];
+        for (int slot = 0, next = 0; slot < slots.length; slot++) {
+            if (slots[slot] != 0) {
+                order[next++] = Integer.toUnsignedLong(hash(slot)) << 31 | slot;
+            }
+        }
+        Arrays.sort(order);
+        return order;
+    }
+
+    void collect(byte[] prefix, List<Ref> refs) {
+        for (int slot = 0; slot < slots.length; slot++) {
+            if (slots[slot] != 0 && keyLength(entry(slot)) >= prefix.length) {
+                int from = entry(slot) + HEADER;
+                if (Arrays.equals(data, from, from + prefix.length, prefix, 0, prefix.length)) {
+                    refs.add(new Ref(key(slot).toBytes()));
+                }
+            }
+        }
+    }
+
+    void reserve(int bytes) {
+        if (bytes > data.length - end) {
+            repack(bytes);
+        }
+    }
+
+    private int insert(int hash, Slice key, int room) {
+        int span = HEADER + key.length() + room;
+        reserve(span);
+        if (++count * 4 > slots.length * 3) {
+            growSlots();
+        }
+        int slot = freeSlot(hash);
+        slots[slot] = (long) hash << 32 | (end + 1);
+        Bytes.setI32(data, end, key.length());
+        Bytes.setI32(data, end + 4, room);
+        key.copyTo(data, end + HEADER);
+        end += span;
+        liveBytes += span;
+        return slot;
+    }
+
+    private int freeSlot(int hash) {
+        int slot = hash & (slots.length - 1);
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private void growSlots() {
+        long[] oldSlots = slots;
+        @Nullable Large[] oldLarge = large;
+        slots = new long[oldSlots.length * 2];
+        large = null;
+        for (int old = 0; old < oldSlots.length; old++) {
+            if (oldSlots[old] != 0) {
+                int slot = freeSlot((int) (oldSlots[old] >>> 32));
+                slots[slot] = oldSlots[old];
+                setLarge(slot, oldLarge == null ? null : oldLarge[old]);
+            }
+        }
+    }
+
+    /** Closes the gaps and leaves room for that many bytes. The array stays if it suits, as it is old to the collector. */
+    private void repack(int more) {
+        int needed = liveBytes + more;
+        boolean suits = needed + needed / 16 <= data.length && data.length <= needed * 2;
+        byte[] old = suits ? Arrays.copyOf(data, end) : data;
+        if (!suits) {
+            data = new byte[needed + needed / 4];
+        }
+        end = 0;
+        for (int slot = 0; slot < slots.length; slot++) {
+            if (slots[slot] != 0) {
+                int span = span(old, entry(slot));
+                System.arraycopy(old, entry(slot), data, end, span);
+                slots[slot] = (long) hash(slot) << 32 | (end + 1);
+                end += span;
+            }
+        }
+    }
+
+    private @Nullable Large large(int slot) {
+        return large == null ? null : large[slot];
+    }
+
+    private void setLarge(int slot, @Nullable Large own) {
+        if (large == null && own != null) {
+            large = new Large[slots.length];
+        }
+        if (large != null) {
+            large[slot] = own;
+        }
+    }
+
+    private static int roomFor(int length) {
+        return (length + 15) & ~15;
+    }
+
+    private int hash(int slot) {
+        return (int) (slots[slot] >>> 32);
+    }
+
+    private int entry(int slot) {
+        return (int) slots[slot] - 1;
+    }
+
+    private int keyLength(int entry) {
+        return Bytes.i32(data, entry);
+    }
+
+    private int room(int entry) {
+        return Bytes.i32(data, entry + 4) & 0xFFFF;
+    }
+
+    private int span(int entry) {
+        return span(data, entry);
+    }
+
+    private static int span(byte[] data, int entry) {
+        return HEADER + Bytes.i32(data, entry) + (Bytes.i32(data, entry + 4) & 0xFFFF);
+    }
+
+    private static final class Large {
+        final byte[] bytes;
+
+        /** A scan may be reading it. */
+        boolean lent;
+
+        Large(byte[] bytes) {
+            this.bytes = bytes;
+        }
+    }
+}

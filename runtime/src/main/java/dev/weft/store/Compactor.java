@@ -1,0 +1,99 @@
+package dev.weft.store;
+
+import dev.weft.loop.Loop;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the log by appending a snapshot of whichever copy reaches furthest back, so that the oldest files can go.
+ *
+ * <p>It writes one chunk for each commit, which costs no commit of its own under load and keeps it going when idle. If
+ * others write more than that, it matches them twice over, a chunk at a time between the loop's other work.
+ */
+final class Compactor {
+    private final Loop loop;
+    private final Log log;
+    private final Contents contents;
+    private final int chunkBytes;
+
+    private @Nullable Snapshot snapshot;
+
+    /** The log position after this class's last record. All that follows is others'. */
+    private long seen;
+
+    private long creditBytes;
+    private boolean stepDue;
+
+    private record Snapshot(int shard, CopyState copy, TableScan scan, long base) {}
+
+    Compactor(Loop loop, Log log, Contents contents, int chunkBytes) {
+        this.loop = loop;
+        this.log = log;
+        this.contents = contents;
+        this.chunkBytes = chunkBytes;
+        this.seen = log.appended();
+    }
+
+    void committed() {
+        creditBytes = Math.max(creditBytes, 0) + 2 * (log.appended() - seen);
+        seen = log.appended();
+        if (!stepDue) {
+            step();
+        }
+    }
+
+    private void step() {
+        stepDue = false;
+        long before = log.appended();
+        if (snapshot != null && contents.copies.get(snapshot.shard) != snapshot.copy) {
+            snapshot = null;
+        }
+        if (snapshot == null) {
+            snapshot = maybeBegin();
+        }
+        if (snapshot == null) {
+            creditBytes = 0;
+        } else if (!writeChunk(snapshot)) {
+            snapshot = null;
+        }
+        seen += log.appended() - before;
+        creditBytes -= log.appended() - before;
+        if (creditBytes > 0 && log.failure() == null && !log.full()) {
+            stepDue = true;
+            loop.execute(this::step);
+        }
+    }
+
+    private @Nullable Snapshot maybeBegin() {
+        long floor = contents.floor(log.appended());
+        long allowed = contents.imageBytes() * 5 / 2 + 3 * log.segments.segmentSize();
+        if (log.segments.closedBytesAfter(floor) <= allowed) {
+            return null;
+        }
+        if (contents.metaBase == floor) {
+            contents.metaBase = log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta));
+            return maybeBegin();
+        }
+        for (var entry : contents.copies.entrySet()) {
+            CopyState copy = entry.getValue();
+            if (copy.base == floor) {
+                long base = log.append(RecordType.SNAPSHOT, entry.getKey(), 0, Slice.of(Bytes.NONE));
+                return new Snapshot(entry.getKey(), copy, copy.scan(), base);
+            }
+        }
+        // A staged copy is the oldest, and must end first.
+        return null;
+    }
+
+    /** False if it was the last. */
+    private boolean writeChunk(Snapshot running) {
+        Out chunk = new Out();
+        boolean more = running.scan.next(chunk, chunkBytes);
+        log.append(RecordType.SNAPSHOT_CHUNK, running.shard, 0, Slice.of(chunk));
+        if (!more) {
+            log.append(RecordType.SNAPSHOT_END, running.shard, 0, Slice.of(running.copy.meta));
+            running.copy.base = running.base;
+        }
+        return more;
+    }
+}

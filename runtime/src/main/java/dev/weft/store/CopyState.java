@@ -1,0 +1,36 @@
+package dev.weft.store;
+
+/** What the log says of one shard copy. */
+final class CopyState {
+    final Table table;
+    long stamp;
+    byte[] meta;
+
+    /** The log position from which the copy can be rebuilt. */
+    long base;
+
+    CopyState(long base) {
+        this.table = new Table();
+        this.meta = Bytes.NONE;
+        this.base = base;
+    }
+
+    CopyState(Image image, byte[] meta) {
+        if (!image.complete()) {
+            throw new IllegalStateException("the copy's last chunk has not come");
+        }
+        this.table = image.table;
+        this.stamp = image.stamp();
+        this.meta = meta;
+        this.base = image.base;
+    }
+
+    void apply(long changeStamp, Slice change) {
+        Change.apply(table, change);
+        stamp = changeStamp;
+    }
+
+    TableScan scan() {
+        return new TableScan(table, () -> stamp);
+    }
+}

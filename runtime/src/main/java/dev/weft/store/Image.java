@@ -1,0 +1,101 @@
+package dev.weft.store;
+
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A table being put together from a {@link TableScan}'s chunks and the changes made meanwhile.
+ *
+ * <p>Hashes below {@link #filled} are as the source has them at {@link #stamp}, so changes to them are applied. Changes
+ * to a section that is partly here wait for the rest. Changes to higher hashes are dropped: later chunks include them.
+ */
+final class Image {
+    final Table table = new Table();
+
+    /** The log position of the record that began it. */
+    final long base;
+
+    private boolean started;
+    private long stamp;
+    private long filled;
+
+    private byte[] partial = Bytes.NONE;
+    private int partialBytes;
+    private long partialTo;
+    private final List<byte[]> waiting = new ArrayList<>();
+
+    Image(long base) {
+        this.base = base;
+    }
+
+    long stamp() {
+        return stamp;
+    }
+
+    boolean complete() {
+        return filled == Table.HASHES;
+    }
+
+    void install(Slice chunk) {
+        In in = chunk.in();
+        long takenAt = in.varint();
+        long from = in.varint();
+        long to = in.varint();
+        int depth = in.u8();
+        int length = in.count();
+        int offset = in.count();
+        if (from != filled || offset != partialBytes || to <= from || to > Table.HASHES) {
+            throw new IllegalArgumentException("a chunk for hash " + from + " came where " + filled + " was due");
+        }
+        if (started && takenAt != stamp) {
+            throw new IllegalArgumentException("a chunk taken at stamp " + takenAt + " came at stamp " + stamp);
+        }
+        if (in.remaining() > length - offset || (offset > 0 && length != partial.length)) {
+            throw new IllegalArgumentException("malformed chunk: it does not fit its section");
+        }
+        started = true;
+        stamp = takenAt;
+        Slice bytes = Slice.next(in, in.remaining());
+        if (bytes.length() == length) {
+            load(bytes, to, depth);
+            return;
+        }
+        if (offset == 0) {
+            partial = new byte[length];
+            partialTo = to;
+        }
+        bytes.copyTo(partial, offset);
+        partialBytes += bytes.length();
+        if (partialBytes == length) {
+            load(Slice.of(partial), to, depth);
+            partial = Bytes.NONE;
+            partialBytes = 0;
+            waiting.forEach(change -> Change.apply(table, Slice.of(change)));
+            waiting.clear();
+        }
+    }
+
+    void apply(long changeStamp, Slice change) {
+        if (started && change.length() > 0) {
+            long hash = Change.hash(change);
+            if (hash < filled) {
+                Change.apply(table, change);
+            } else if (hash < partialTo) {
+                waiting.add(change.toBytes());
+            }
+        }
+        stamp = changeStamp;
+    }
+
+    private void load(Slice section, long to, int depth) {
+        // Taking the source's shape first saves moving each entry through a series of splits.
+        table.splitTo((int) filled, depth);
+        table.bucket((int) filled).reserve(Math.min(section.length(), Bucket.MAX_BYTES));
+        for (In in = section.in(); in.remaining() > 0; ) {
+            Slice key = Slice.read(in);
+            table.put(Table.hash(key), key, Slice.read(in), false);
+        }
+        filled = to;
+    }
+}

@@ -1,0 +1,254 @@
+package dev.weft.store;
+
+import dev.weft.loop.Loop;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends records, and commits them in groups. Records gather in one buffer while the other is written as a frame.
+ *
+ * <p>At most one frame is ever unsynced, so only the last can be torn. After a failed write or sync the file is never
+ * written again: the same frame goes to a fresh one, and recovery skips it if it finds it twice.
+ */
+final class Log {
+    private static final Logger LOG = LoggerFactory.getLogger(Log.class);
+    private static final int MAX_KEPT_BUFFER = 1 << 20;
+    private static final long STALL_NANOS = 1_000_000_000L;
+
+    /**
+     * A commit costs about as much CPU as a hundred records. So above 10,000 records a second, which no one caller who
+     * waits for each can reach, commits start no closer together than this.
+     */
+    private static final long BUSY_GAP_NANOS = 1_000_000;
+
+    private static final long BUSY_WINDOW_NANOS = 20_000_000;
+    private static final int BUSY_RECORDS = 200;
+
+    private final Loop loop;
+    private final Disk disk;
+    private final Background writer;
+    private final LogStore.Sizes sizes;
+    private final int owner;
+    private final Contents contents;
+    private final LongConsumer onDurable;
+    private final Runnable flush = this::flush;
+    final Segments segments;
+
+    private Out gathering = LogFrame.buffer();
+
+    /** The frame from {@link #durable} on, from when it is cut until it is on disk. Otherwise it has no records. */
+    private Out writing = LogFrame.buffer();
+
+    private long writingFloor;
+    private long cutAtNanos;
+    private long appended;
+    private long durable;
+    private State state = State.IDLE;
+    private @Nullable Segment current;
+    private @Nullable String failure;
+
+    private long windowStartNanos;
+    private int windowRecords;
+    private boolean busy;
+
+    /** Touched only by the writer. */
+    private Disk.@Nullable File file;
+
+    private long fileNumber;
+
+    private enum State {
+        /** Everything is durable. */
+        IDLE,
+        /** A flush will run, at the end of the batch or after a delay. */
+        DUE,
+        /** The writer has a frame. */
+        WRITING,
+        /** A frame waits for a file. */
+        BLOCKED
+    }
+
+    Log(
+            Loop loop,
+            Disk disk,
+            Background writer,
+            Background janitor,
+            LogStore.Sizes sizes,
+            Recovery recovered,
+            LongConsumer onDurable) {
+        this.loop = loop;
+        this.disk = disk;
+        this.writer = writer;
+        this.sizes = sizes;
+        this.owner = recovered.identity.mark();
+        this.contents = recovered.contents();
+        this.onDurable = onDurable;
+        this.appended = recovered.end;
+        this.durable = recovered.end;
+        this.windowStartNanos = loop.nanoTime();
+        this.segments = new Segments(loop, disk, janitor, sizes, recovered, this::janitorDone);
+    }
+
+    /** Returns the record's position. */
+    long append(RecordType type, int shard, long stamp, Slice body) {
+        long position = appended;
+        int before = gathering.size();
+        gathering.reserve(body.length() + 32);
+        type.write(gathering, shard, stamp, body);
+        appended += gathering.size() - before;
+        windowRecords++;
+        if (state == State.IDLE) {
+            state = State.DUE;
+            loop.atBatchEnd(flush);
+        }
+        return position;
+    }
+
+    long appended() {
+        return appended;
+    }
+
+    long durable() {
+        return durable;
+    }
+
+    @Nullable
+    String failure() {
+        return failure;
+    }
+
+    boolean congested() {
+        return appended - durable > sizes.congested();
+    }
+
+    /** One huge value on a healthy disk is not a reason to stop, so the lower limit applies only to a stall. */
+    boolean full() {
+        long waiting = appended - durable;
+        boolean stalled = writing.size() > LogFrame.HEADER && loop.nanoTime() - cutAtNanos > STALL_NANOS;
+        return waiting > (stalled ? 4L : 64L) * sizes.congested();
+    }
+
+    private void flush() {
+        long now = loop.nanoTime();
+        if (now - windowStartNanos >= BUSY_WINDOW_NANOS) {
+            busy = windowRecords > BUSY_RECORDS * ((now - windowStartNanos) / BUSY_WINDOW_NANOS);
+            windowStartNanos = now;
+            windowRecords = 0;
+        }
+        if (busy && now - cutAtNanos < BUSY_GAP_NANOS && gathering.size() < MAX_KEPT_BUFFER / 4) {
+            loop.schedule(cutAtNanos + BUSY_GAP_NANOS - now, this::cut);
+        } else {
+            cut();
+        }
+    }
+
+    private void cut() {
+        Out empty = writing;
+        writing = gathering;
+        gathering = empty;
+        writingFloor = contents.floor(appended);
+        cutAtNanos = loop.nanoTime();
+        write();
+    }
+
+    private void write() {
+        // With no spare ready, the frame lengthens the present file: slower, but no reason to wait.
+        if (current == null || (current.offset > 0 && current.offset + writing.size() > current.size)) {
+            Segment spare = segments.takeSpare();
+            if (spare != null) {
+                closeCurrent();
+                current = spare;
+            }
+        }
+        Segment segment = current;
+        if (segment == null) {
+            state = State.BLOCKED;
+            return;
+        }
+        state = State.WRITING;
+        Out frame = writing;
+        long offset = segment.offset;
+        long start = durable;
+        long floor = writingFloor;
+        writer.run(
+                () -> LogFrame.commit(frame, open(segment), offset, segment.number, owner, start, floor),
+                thrown -> written(segment, thrown));
+    }
+
+    private void written(Segment segment, @Nullable Throwable thrown) {
+        if (thrown != null) {
+            fail(thrown);
+            segment.reusable = false;
+            closeCurrent();
+            state = State.DUE;
+            loop.schedule(Segments.RETRY_NANOS, this::write);
+            return;
+        }
+        if (failure != null) {
+            LOG.info("The disk of {} takes writes again", disk);
+            failure = null;
+        }
+        durable += writing.size() - LogFrame.HEADER;
+        segment.offset += LogFrame.span(writing.size());
+        segment.size = Math.max(segment.size, segment.offset);
+        segment.end = durable;
+        if (writing.array().length > MAX_KEPT_BUFFER) {
+            writing = LogFrame.buffer();
+        }
+        writing.truncate(LogFrame.HEADER);
+        state = appended == durable ? State.IDLE : State.DUE;
+        if (state == State.DUE) {
+            loop.atBatchEnd(flush);
+        }
+        segments.release(writingFloor);
+        onDurable.accept(durable);
+    }
+
+    private void janitorDone(@Nullable Throwable thrown) {
+        if (state == State.BLOCKED) {
+            if (thrown == null) {
+                write();
+            } else {
+                fail(thrown);
+            }
+        }
+    }
+
+    private void fail(Throwable thrown) {
+        if (failure == null) {
+            LOG.error(
+                    "Cannot write to {}: {}. Nothing more is saved here until the disk has room and works",
+                    disk,
+                    "" + thrown);
+        }
+        failure = thrown.toString();
+    }
+
+    private void closeCurrent() {
+        if (current != null) {
+            segments.close(current);
+            current = null;
+        }
+    }
+
+    private Disk.File open(Segment segment) throws IOException {
+        if (file == null || fileNumber != segment.number) {
+            closeFile();
+            file = disk.open(segment.name());
+            fileNumber = segment.number;
+        }
+        return file;
+    }
+
+    /** Only for the writer, or once it has ended. */
+    void closeFile() throws IOException {
+        Disk.File open = file;
+        file = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.weft.store;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of one commit's records. Frames start at multiples of 8 in their file.
+ *
+ * @param segment the number of the file that it was written to, which tells it from what a recycled file held before
+ * @param start the log position of its first record; positions count the bytes of records
+ * @param floor the oldest position that a restart needs, once this frame is on disk
+ * @param length the bytes of records that follow
+ */
+record LogFrame(long segment, int format, int owner, long start, long floor, int length, int checksum) {
+    static final int HEADER = 44;
+    static final int ALIGNMENT = 8;
+
+    /** A buffer to write records to, with room for the header. */
+    static Out buffer() {
+        Out frame = new Out(256);
+        frame.truncate(HEADER);
+        return frame;
+    }
+
+    /** Fills in the buffer's header, and writes it to the disk. */
+    static void commit(Out frame, Disk.File file, long offset, long segment, int owner, long start, long floor)
+            throws IOException {
+        int length = frame.size() - HEADER;
+        Out header = new Out(HEADER)
+                .i64(segment)
+                .i32(Identity.FORMAT)
+                .i32(owner)
+                .i64(start)
+                .i64(floor);
+        header.i32(length).i32(Bytes.checksum(frame.array(), HEADER, length));
+        header.i32(Bytes.checksum(header.array(), 0, header.size()));
+        Slice.of(header).copyTo(frame.array(), 0);
+        file.write(offset, frame.array(), 0, frame.size());
+        file.sync();
+    }
+
+    /** The whole, undamaged frame of that segment at the offset, or null if there is none. */
+    static @Nullable LogFrame maybeRead(byte[] file, int offset, long segment) {
+        if (Bytes.i64(file, offset) != segment
+                || Bytes.i32(file, offset + HEADER - 4) != Bytes.checksum(file, offset, HEADER - 4)) {
+            return null;
+        }
+        In in = new In(file, offset, HEADER);
+        LogFrame frame = new LogFrame(in.i64(), in.i32(), in.i32(), in.i64(), in.i64(), in.i32(), in.i32());
+        boolean whole = frame.length >= 0
+                && frame.length <= file.length - offset - HEADER
+                && frame.checksum == Bytes.checksum(file, offset + HEADER, frame.length);
+        return whole ? frame : null;
+    }
+
+    /** The bytes from the start of a frame of that size, header included, to the start of the next. */
+    static int span(int size) {
+        return (size + ALIGNMENT - 1) & -ALIGNMENT;
+    }
+}

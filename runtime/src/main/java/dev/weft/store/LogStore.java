@@ -1,0 +1,332 @@
+package dev.weft.store;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Store}: each change is made to the {@link Contents} and appended to the {@link Log}. */
+public final class LogStore implements Store, Closeable {
+    private static final Slice EMPTY = Slice.of(Bytes.NONE);
+    private static final int CLOSE_WAIT_SECONDS = 2;
+
+    /** In bytes. Tests use small ones, so that a few records fill files and set off compaction. */
+    public record Sizes(int minSegment, int maxSegment, int chunk, int congested) {
+        public static final Sizes DEFAULT = new Sizes(256 << 10, 16 << 20, 128 << 10, 8 << 20);
+        public static final Sizes SMALL = new Sizes(1 << 10, 4 << 10, 256, 16 << 10);
+    }
+
+    private final Loop loop;
+    private final Background writer;
+    private final Background janitor;
+    private final Contents contents;
+    private final Log log;
+    private final Compactor compactor;
+    private final @Nullable Damage damage;
+    private final Int2ObjectOpenHashMap<LoggedCopy> copies = new Int2ObjectOpenHashMap<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private Closeable resources = () -> {};
+
+    private LogStore(Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
+        this.loop = loop;
+        this.writer = new Background(loop, writer);
+        this.janitor = new Background(loop, janitor);
+        this.contents = recovered.contents();
+        this.damage = recovered.damage;
+        this.log = new Log(loop, disk, this.writer, this.janitor, sizes, recovered, this::committed);
+        this.compactor = new Compactor(loop, log, contents, sizes.chunk());
+        contents.copies.forEach(this::adopt);
+    }
+
+    /** Locks the folder, making it if need be, and reads it. That blocks, so the caller must not hold the loop lock. */
+    public static LogStore open(Loop loop, Path folder, String cluster, String node) throws IOException {
+        FolderDisk disk = new FolderDisk(folder);
+        ExecutorService writer = thread("weft-log");
+        ExecutorService janitor = thread("weft-log-files");
+        try {
+            LogStore store = open(loop, disk, cluster, node, writer, janitor, Sizes.DEFAULT);
+            store.resources = () -> {
+                // A thread that is stuck in the disk may yet write, so then the folder stays locked.
+                if (end(writer) && end(janitor)) {
+                    store.log.closeFile();
+                    disk.close();
+                }
+            };
+            return store;
+        } catch (IOException | RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    /** A store on any disk. Each executor runs its tasks in order, and never inside the call that hands one over. */
+    public static LogStore open(
+            Loop loop, Disk disk, String cluster, String node, Executor writer, Executor janitor, Sizes sizes)
+            throws IOException {
+        Recovery recovered = Recovery.run(disk, new Identity(cluster, node), sizes);
+        synchronized (loop) {
+            LogStore store = new LogStore(loop, disk, recovered, writer, janitor, sizes);
+            store.log.segments.release(store.contents.floor(recovered.end));
+            return store;
+        }
+    }
+
+    /** Changes that are not durable yet may be lost, as in a crash. The caller must not hold the loop lock. */
+    @Override
+    public void close() throws IOException {
+        synchronized (loop) {
+            writer.stop();
+            janitor.stop();
+        }
+        resources.close();
+    }
+
+    @Override
+    public int[] shards() {
+        return contents.copies.keySet().stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    @Override
+    public @Nullable Copy copy(int shard) {
+        return copies.get(shard);
+    }
+
+    @Override
+    public Copy create(int shard) {
+        CopyState state = new CopyState(log.append(RecordType.CREATE, shard, 0, EMPTY));
+        contents.copies.put(shard, state);
+        return adopt(shard, state);
+    }
+
+    @Override
+    public void drop(int shard) {
+        if (contents.copies.remove(shard) != null) {
+            copies.remove(shard).gone = true;
+            log.append(RecordType.DROP, shard, 0, EMPTY);
+        }
+    }
+
+    @Override
+    public Staged stage(int shard) {
+        Image image = new Image(log.append(RecordType.STAGE, shard, 0, EMPTY));
+        contents.staged.put(shard, image);
+        return new LoggedStage(shard, image);
+    }
+
+    @Override
+    public byte[] meta() {
+        return contents.meta;
+    }
+
+    @Override
+    public void setMeta(byte[] meta) {
+        contents.meta = meta.clone();
+        contents.metaBase = log.append(RecordType.NODE_META, 0, 0, Slice.of(meta));
+    }
+
+    @Override
+    public long appended() {
+        return log.appended();
+    }
+
+    @Override
+    public long durable() {
+        return log.durable();
+    }
+
+    @Override
+    public boolean congested() {
+        return log.congested();
+    }
+
+    @Override
+    public boolean full() {
+        return log.full();
+    }
+
+    @Override
+    public @Nullable String failure() {
+        return log.failure();
+    }
+
+    @Override
+    public @Nullable Damage damage() {
+        return damage;
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    private void committed(long position) {
+        for (Listener listener : listeners) {
+            listener.durable(position);
+        }
+        compactor.committed();
+    }
+
+    private Copy adopt(int shard, CopyState state) {
+        LoggedCopy copy = new LoggedCopy(shard, state);
+        LoggedCopy replaced = copies.put(shard, copy);
+        if (replaced != null) {
+            replaced.gone = true;
+        }
+        return copy;
+    }
+
+    private static ExecutorService thread(String name) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+    }
+
+    private static boolean end(ExecutorService executor) {
+        executor.shutdown();
+        try {
+            return executor.awaitTermination(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    private final class LoggedCopy implements Copy {
+        private final int shard;
+        private final CopyState state;
+        boolean gone;
+
+        LoggedCopy(int shard, CopyState state) {
+            this.shard = shard;
+            this.state = state;
+        }
+
+        @Override
+        public long stamp() {
+            return state.stamp;
+        }
+
+        @Override
+        public byte[] meta() {
+            return state.meta;
+        }
+
+        @Override
+        public void setMeta(byte[] meta) {
+            checkPresent();
+            state.meta = meta.clone();
+            log.append(RecordType.META, shard, 0, Slice.of(meta));
+        }
+
+        @Override
+        public byte @Nullable [] read(Ref ref) {
+            Slice value = state.table.get(Table.hash(ref.hash()), Slice.of(ref.bytes()));
+            return value == null ? null : value.toBytes();
+        }
+
+        @Override
+        public List<Ref> refs(byte[] prefix) {
+            return state.table.refs(prefix);
+        }
+
+        @Override
+        public long size() {
+            return state.table.size();
+        }
+
+        @Override
+        public long bytes() {
+            return state.table.bytes();
+        }
+
+        @Override
+        public void describe(Ref ref, byte @Nullable [] value, Out change) {
+            Change.describe(state.table, ref, value, change);
+        }
+
+        @Override
+        public void apply(long stamp, byte[] change, int offset, int length) {
+            checkPresent();
+            Slice body = new Slice(change, offset, length);
+            state.apply(stamp, body);
+            log.append(RecordType.CHANGE, shard, stamp, body);
+        }
+
+        @Override
+        public Scan scan() {
+            return state.scan();
+        }
+
+        private void checkPresent() {
+            if (gone) {
+                throw new IllegalStateException("this copy of shard " + shard + " was dropped or replaced");
+            }
+        }
+    }
+
+    private final class LoggedStage implements Staged {
+        private final int shard;
+        private final Image image;
+
+        LoggedStage(int shard, Image image) {
+            this.shard = shard;
+            this.image = image;
+        }
+
+        @Override
+        public void install(byte[] chunk, int offset, int length) {
+            checkPresent();
+            Slice body = new Slice(chunk, offset, length);
+            image.install(body);
+            log.append(RecordType.STAGED_CHUNK, shard, 0, body);
+        }
+
+        @Override
+        public void apply(long stamp, byte[] change, int offset, int length) {
+            checkPresent();
+            Slice body = new Slice(change, offset, length);
+            image.apply(stamp, body);
+            log.append(RecordType.STAGED_CHANGE, shard, stamp, body);
+        }
+
+        @Override
+        public long stamp() {
+            return image.stamp();
+        }
+
+        @Override
+        public boolean complete() {
+            return image.complete();
+        }
+
+        @Override
+        public Copy commit(byte[] meta) {
+            checkPresent();
+            CopyState state = new CopyState(image, meta.clone());
+            contents.staged.remove(shard);
+            contents.copies.put(shard, state);
+            log.append(RecordType.COMMIT, shard, 0, Slice.of(meta));
+            return adopt(shard, state);
+        }
+
+        @Override
+        public void abort() {
+            contents.staged.remove(shard, image);
+        }
+
+        private void checkPresent() {
+            if (contents.staged.get(shard) != image) {
+                throw new IllegalStateException("this staged copy of shard " + shard + " has ended");
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.weft.store;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+
+/** A range of an array that belongs to someone else. */
+record Slice(byte[] array, int offset, int length) {
+    static Slice of(byte[] array) {
+        return new Slice(array, 0, array.length);
+    }
+
+    static Slice of(Out out) {
+        return new Slice(out.array(), 0, out.size());
+    }
+
+    /** Reads a length, then that many bytes. */
+    static Slice read(In in) {
+        return next(in, in.count());
+    }
+
+    static Slice next(In in, int length) {
+        return new Slice(in.array(), in.skip(length), length);
+    }
+
+    /** Writes the length, then the bytes. */
+    void write(Out out) {
+        out.varint(length).raw(array, offset, length);
+    }
+
+    In in() {
+        return new In(array, offset, length);
+    }
+
+    byte[] toBytes() {
+        return Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    void copyTo(byte[] target, int at) {
+        System.arraycopy(array, offset, target, at, length);
+    }
+}

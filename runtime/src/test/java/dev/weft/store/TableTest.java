@@ -1,0 +1,140 @@
+package dev.weft.store;
+
+import static dev.weft.store.Rig.bytes;
+import static dev.weft.store.Rig.put;
+import static dev.weft.store.Rig.ref;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.weft.model.Ref;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+    private final Random random = new Random(1);
+    private final Store store = new Rig(new MemoryDisk()).store;
+    private final Store.Copy copy = store.create(0);
+
+    TableTest() throws IOException {}
+
+    /** The value with a few bytes replaced, inserted or removed; or something else altogether. */
+    static byte[] mutate(Random random, byte[] old) {
+        if (random.nextInt(12) == 0) {
+            return null;
+        }
+        if (old == null || random.nextInt(12) == 0) {
+            return bytes(random, random.nextInt(random.nextInt(40) == 0 ? 9000 : 200));
+        }
+        int at = random.nextInt(old.length + 1);
+        int removed = random.nextInt(Math.min(20, old.length - at) + 1);
+        return splice(old, at, removed, bytes(random, random.nextBoolean() ? removed : random.nextInt(20)));
+    }
+
+    private static byte[] splice(byte[] old, int at, int removed, byte[] added) {
+        return new Out()
+                .raw(old, 0, at)
+                .raw(added, 0, added.length)
+                .raw(old, at + removed, old.length - at - removed)
+                .toBytes();
+    }
+
+    @Test
+    void agreesWithAMap() {
+        Map<Ref, byte[]> model = new HashMap<>();
+        for (int i = 0; i < 200_000; i++) {
+            Ref ref = ref(random.nextInt(5000));
+            assertThat(Arrays.equals(copy.read(ref), model.get(ref))).isTrue();
+            put(copy, ref, model.compute(ref, (_, old) -> mutate(random, old)));
+        }
+        assertThat(new HashSet<>(copy.refs(Ref.prefix("T")))).isEqualTo(model.keySet());
+        assertThat(copy.refs(Ref.prefix("U"))).isEmpty();
+        assertThat(copy.size()).isEqualTo(model.size());
+        model.keySet().forEach(ref -> put(copy, ref, null));
+        assertThat(copy.bytes()).isZero();
+    }
+
+    @Test
+    void smallEditsGiveSmallChanges() {
+        byte[] small = bytes(random, 200);
+        put(copy, ref(0), small);
+        assertChangeUnder(40, splice(splice(small, 10, 1, bytes(random, 1)), 100, 8, bytes(random, 8)));
+
+        byte[] large = bytes(random, 10 << 20);
+        put(copy, ref(0), large);
+        large[5_000_000]++;
+        assertChangeUnder(50, large);
+        large[3]++;
+        large = splice(large, 7_000_000, 0, bytes(random, 100));
+        assertChangeUnder(160, large);
+        large = splice(splice(large, 9_000_000, 0, bytes(random, 33)), 1_000_000, 77, new byte[0]);
+        assertChangeUnder(100, large);
+    }
+
+    @Test
+    void aQueueOfNumbersThatMovesOnGivesASmallChange() {
+        Out numbers = new Out();
+        for (long i = 0; i <= 100_000; i++) {
+            numbers.i64(i);
+        }
+        put(copy, ref(0), Arrays.copyOfRange(numbers.array(), 0, 800_000));
+        assertChangeUnder(100, Arrays.copyOfRange(numbers.array(), 8, 800_008));
+    }
+
+    private void assertChangeUnder(int limit, byte[] value) {
+        assertThat(put(copy, ref(0), value).length).isLessThan(limit);
+        assertThat(Arrays.equals(copy.read(ref(0)), value)).isTrue();
+    }
+
+    @Test
+    void aChangeAgainstAnotherValueIsRefused() {
+        byte[] value = bytes(random, 200);
+        put(copy, ref(0), value);
+        value[0]++;
+        byte[] change = put(copy, ref(0), value);
+        long appended = store.appended();
+        assertThatIllegalArgumentException().isThrownBy(() -> copy.apply(9, change, 0, change.length));
+        assertThat(copy.stamp()).isEqualTo(2);
+        assertThat(store.appended()).isEqualTo(appended);
+    }
+
+    @Test
+    void aCopyTakenUnderWritesEqualsItsSource() {
+        for (int i = 0; i < 1000; i++) {
+            put(copy, ref(i), bytes(random, i < 20 ? 30_000 : 100));
+        }
+        Store.Staged staged = store.stage(1);
+        Store.Scan scan = copy.scan();
+        for (boolean more = true; more; ) {
+            Out chunk = new Out();
+            more = scan.next(chunk, 1000);
+            assertThat(chunk.size()).isLessThan(1050);
+            staged.install(chunk.array(), 0, chunk.size());
+            for (int i = 0; i < 10; i++) {
+                Ref ref = ref(random.nextInt(i == 0 ? 20 : 4000));
+                byte[] change = put(copy, ref, mutate(random, copy.read(ref)));
+                staged.apply(copy.stamp(), change, 0, change.length);
+            }
+        }
+        assertThat(Rig.describe(staged.commit(new byte[0]))).isEqualTo(Rig.describe(copy));
+    }
+
+    @Test
+    void aChunkThatOvertookAChangeIsRefused() {
+        put(copy, ref(0), new byte[100]);
+        Store.Staged staged = store.stage(1);
+        Store.Scan scan = copy.scan();
+        Out chunk = new Out();
+        scan.next(chunk, 10);
+        staged.install(chunk.array(), 0, chunk.size());
+        put(copy, ref(1), new byte[1]);
+        chunk.truncate(0);
+        scan.next(chunk, 10);
+        assertThatIllegalArgumentException().isThrownBy(() -> staged.install(chunk.array(), 0, chunk.size()));
+    }
+}

@@ -64,7 +64,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             // Netty asks again after it has armed its wake-up, so work that arrives in between is seen.
             @Override
             protected boolean canBlock() {
-                return maySleep && posted.isEmpty() && !scheduler.hasReady() && !closing;
+                return maySleep && posted.isEmpty() && !scheduler.hasReady() && !closing && !failed.get();
             }
         };
     }
@@ -137,12 +137,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /** Runs protocol code from a socket's callback: under the lock, and as a bug if it throws. */
     public synchronized void runProtocol(Runnable code) {
-        try {
-            if (!failed.get() && !sockets.isShuttingDown()) {
-                code.run();
-            }
-        } catch (Throwable e) {
-            fail(e);
+        if (!sockets.isShuttingDown()) {
+            guard(code);
         }
     }
 
@@ -172,13 +168,24 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         }
     }
 
+    /** The caller holds the lock, so the handler hears of a bug before anybody can see the state that it left. */
+    private void guard(Runnable code) {
+        try {
+            if (!failed.get()) {
+                code.run();
+            }
+        } catch (Throwable e) {
+            fail(e);
+        }
+    }
+
     private void fail(Throwable thrown) {
         if (failed.compareAndSet(false, true)) {
             try {
                 LOG.error("Weft's runtime failed, and stops rather than go on with broken state", thrown);
             } finally {
-                onBug.accept(thrown);
                 wake();
+                onBug.accept(thrown);
             }
         }
     }
@@ -217,11 +224,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
                 Thread.yield();
             }
             synchronized (this) {
-                for (Runnable task = batchEnd.poll(); task != null && !failed.get(); task = batchEnd.poll()) {
-                    task.run();
+                while (!batchEnd.isEmpty()) {
+                    guard(batchEnd.remove());
                 }
                 now = nanoTime();
-                if (now - deadline >= 0 || (!scheduler.hasReady() && posted.isEmpty())) {
+                if (now - deadline >= 0 || failed.get() || (!scheduler.hasReady() && posted.isEmpty())) {
                     return prepareSleep(now);
                 }
             }
@@ -229,9 +236,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     private synchronized void runDue(long now) {
-        timers.runDue(now);
+        guard(() -> timers.runDue(now));
         for (int i = 0; i < POSTED_PER_ROUND && !posted.isEmpty(); i++) {
-            posted.remove().run();
+            guard(posted.remove());
         }
     }
 

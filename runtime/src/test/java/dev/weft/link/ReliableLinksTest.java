@@ -1,0 +1,231 @@
+package dev.weft.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.link.Links.Lane;
+import dev.weft.model.Address;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ReliableLinksTest {
+    private static final Map<Long, Address> BOTH = Map.of(1L, new Address("fake", 1), 2L, new Address("fake", 2));
+
+    private final FakeWorld world = new FakeWorld(new Random(0));
+    private final Side a = new Side(world, 1);
+    private final Side b = new Side(world, 2);
+
+    @Test
+    void resetsAndCutsLoseAndDoubleNothing() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            FakeWorld faulty = new FakeWorld(random);
+            List<Side> sides = List.of(new Side(faulty, 1), new Side(faulty, 2));
+            for (int step = 0; step < 400; step++) {
+                int size = random.nextInt(60) == 0 ? random.nextInt(600_000) : random.nextInt(200);
+                sides.get(random.nextInt(2)).send(1 + random.nextInt(2), Lane.values()[random.nextInt(5)], size);
+                switch (random.nextInt(60)) {
+                    case 0, 1, 2 -> faulty.resetAll();
+                    case 3 -> faulty.cut = true;
+                    case 4, 5, 6, 7 -> faulty.cut = false;
+                    case 8 -> faulty.runMillis(random.nextInt(1_500));
+                    default -> faulty.runMillis(random.nextInt(3));
+                }
+            }
+            faulty.cut = false;
+            faulty.runMillis(4_000);
+            for (Side from : sides) {
+                for (Side to : sides) {
+                    for (Lane lane : Lane.values()) {
+                        assertThat(to.received(from.id, lane))
+                                .as("seed %d", seed)
+                                .isEqualTo(from.sent(to.id, lane));
+                        assertThat(from.links.backlog(to.id, lane))
+                                .as("seed %d", seed)
+                                .isZero();
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void dialsThatCrossSettleOnOneConnectionAndThenFallSilent() {
+        a.send(2, Lane.THREADS, 10);
+        b.send(1, Lane.THREADS, 10);
+        world.runMillis(500);
+        long bytes = world.bytesSent;
+        world.runMillis(10_000);
+        assertThat(world.openConnections()).isOne();
+        assertThat(world.bytesSent).isEqualTo(bytes);
+        assertThat(a.received(2, Lane.THREADS)).hasSize(1);
+        assertThat(b.received(1, Lane.THREADS)).hasSize(1);
+        assertThat(a.membership.suspects).isEmpty();
+    }
+
+    @Test
+    void anEarlierLaneOvertakesALargeMessage() {
+        a.send(2, Lane.BULK, 32 << 20);
+        world.runMillis(20);
+        a.send(2, Lane.URGENT, 1);
+        world.runMillis(3);
+        assertThat(b.received(1, Lane.URGENT)).hasSize(1);
+        assertThat(world.bytesSent).isLessThan(8 << 20);
+        world.runMillis(1_000);
+        assertThat(b.received(1, Lane.BULK)).isEqualTo(a.sent(2, Lane.BULK));
+    }
+
+    @Test
+    void silenceIsComplainedOfAfterTwoSeconds() {
+        a.links.expect(2, 1);
+        world.runMillis(10_000);
+        assertThat(a.membership.complaints).isEmpty();
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(110);
+        world.cut = true;
+        world.runMillis(1_850);
+        assertThat(a.membership.complaints).isEmpty();
+        assertThat(a.links.silenceNanos(2)).isPositive();
+        world.runMillis(300);
+        assertThat(a.membership.complaints).containsExactly(2L);
+    }
+
+    @Test
+    void aSilentConnectionIsReplacedBeforeAnyComplaint() {
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(500);
+        world.cut = true;
+        a.send(2, Lane.THREADS, 2);
+        world.runMillis(10);
+        world.cut = false;
+        world.runMillis(1_200);
+        assertThat(b.received(1, Lane.THREADS)).hasSize(2);
+        assertThat(a.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void aThawedProcessAccusesNobody() {
+        a.links.expect(2, 1);
+        world.runMillis(1_500);
+        world.freezeMillis(60_000);
+        world.runMillis(3_000);
+        assertThat(a.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void aMemberWithoutALeaseAnswersNoProbeAndAccusesNobody() {
+        b.membership.leased = false;
+        a.links.expect(2, 1);
+        b.links.expect(1, 1);
+        world.runMillis(2_200);
+        assertThat(a.membership.complaints).contains(2L);
+        assertThat(b.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void aMessageWaitsForItsViewAndThatIsNotSilence() {
+        a.membership.apply(2, BOTH);
+        a.send(2, Lane.THREADS, 1 << 20);
+        a.send(2, Lane.THREADS, 1 << 20);
+        world.runMillis(5_000);
+        assertThat(b.received(1, Lane.THREADS)).isEmpty();
+        assertThat(b.membership.wantedEpoch).isEqualTo(2);
+        assertThat(a.links.backlog(2, Lane.THREADS)).isGreaterThanOrEqualTo(1 << 20);
+        assertThat(a.membership.complaints).isEmpty();
+        b.membership.apply(2, BOTH);
+        world.runMillis(500);
+        assertThat(b.received(1, Lane.THREADS)).isEqualTo(a.sent(2, Lane.THREADS));
+    }
+
+    @Test
+    void aNewcomerIsHeardOnceTheViewHasIt() {
+        b.membership.apply(2, Map.of(2L, BOTH.get(2L)));
+        a.membership.apply(4, BOTH);
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(100);
+        b.membership.apply(3, Map.of(2L, BOTH.get(2L)));
+        world.runMillis(100);
+        assertThat(b.received(1, Lane.THREADS)).isEmpty();
+        b.membership.apply(4, BOTH);
+        world.runMillis(1);
+        assertThat(b.received(1, Lane.THREADS)).hasSize(1);
+    }
+
+    @Test
+    void anEvictedPeerIsForgottenAndNoLongerHeard() {
+        world.cut = true;
+        b.send(1, Lane.THREADS, 1);
+        world.runMillis(10);
+        world.cut = false;
+        b.membership.apply(2, Map.of(2L, BOTH.get(2L)));
+        assertThat(b.links.backlog(1, Lane.THREADS)).isZero();
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(3_000);
+        assertThat(b.received(1, Lane.THREADS)).isEmpty();
+        assertThat(b.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void nothingQueuedOutlivesTheIncarnation() {
+        a.send(1, Lane.THREADS, 1);
+        a.send(2, Lane.THREADS, 1);
+        a.membership.expel();
+        a.membership.self = 3;
+        b.send(1, Lane.THREADS, 1);
+        world.runMillis(1_000);
+        assertThat(a.log).isEmpty();
+        assertThat(b.log).isEmpty();
+    }
+
+    @Test
+    void aMessageThatCannotBeWrittenLeavesNoTrace() {
+        assertThatThrownBy(() -> a.links.send(2, Lane.THREADS, out -> {
+                    out.string("half");
+                    throw new IllegalStateException("planted");
+                }))
+                .hasMessage("planted");
+        a.send(2, Lane.THREADS, 5);
+        world.runMillis(10);
+        assertThat(b.received(1, Lane.THREADS)).isEqualTo(a.sent(2, Lane.THREADS));
+    }
+
+    /** A member that keeps the hash of each message that it sends and receives. */
+    private static final class Side {
+        final long id;
+        final FakeMembership membership;
+        final Links links;
+        final Map<String, List<Integer>> log = new HashMap<>();
+        private final Map<String, List<Integer>> sendLog = new HashMap<>();
+        private final Random contents;
+
+        Side(FakeWorld world, int id) {
+            this.id = id;
+            this.contents = new Random(id);
+            this.membership = new FakeMembership(id, BOTH);
+            this.links = new ReliableLinks(world.network(id), world, membership);
+            for (Lane lane : Lane.values()) {
+                links.handle(lane, (from, in) -> received(from, lane).add(Arrays.hashCode(in.raw(in.remaining()))));
+            }
+        }
+
+        void send(long to, Lane lane, int size) {
+            byte[] bytes = new byte[size];
+            contents.nextBytes(bytes);
+            sent(to, lane).add(Arrays.hashCode(bytes));
+            links.send(to, lane, out -> out.raw(bytes, 0, size));
+        }
+
+        List<Integer> sent(long to, Lane lane) {
+            return sendLog.computeIfAbsent(to + " " + lane, _ -> new ArrayList<>());
+        }
+
+        List<Integer> received(long from, Lane lane) {
+            return log.computeIfAbsent(from + " " + lane, _ -> new ArrayList<>());
+        }
+    }
+}

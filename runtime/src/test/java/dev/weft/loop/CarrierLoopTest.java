@@ -1,0 +1,237 @@
+package dev.weft.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class CarrierLoopTest {
+    private static final Loop.Gate OPEN = new Loop.Gate() {
+        @Override
+        public boolean tryMount() {
+            return true;
+        }
+
+        @Override
+        public void unmounted() {}
+    };
+
+    private static final CountDownLatch INITIALISER_MAY_END = new CountDownLatch(1);
+    private static final CountDownLatch INITIALISER_BEGAN = new CountDownLatch(1);
+
+    private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private final CarrierLoop loop = CarrierLoop.start(bug::complete);
+    private volatile boolean stop;
+
+    @AfterEach
+    void close() {
+        stop = true;
+        loop.close();
+    }
+
+    @Test
+    void timersRunInOrderUnderTheLockUnlessCancelled() throws Exception {
+        List<Integer> ran = new ArrayList<>();
+        CompletableFuture<Boolean> locked = new CompletableFuture<>();
+        synchronized (loop) {
+            loop.schedule(Long.MAX_VALUE, () -> ran.add(-1));
+            for (int i = 0; i < 20_000; i++) {
+                int number = i;
+                Loop.Timer timer = loop.schedule(1_000_000, () -> ran.add(number));
+                if (i % 2 == 1) {
+                    timer.cancel();
+                }
+            }
+            loop.schedule(2_000_000, () -> locked.complete(Thread.holdsLock(loop)));
+        }
+        assertThat(locked.get()).isTrue();
+        assertThat(ran).hasSize(10_000).isSorted().allMatch(number -> number % 2 == 0);
+    }
+
+    @Test
+    void batchEndTasksRunAfterTheThreadThatAskedAndMayAskAgain() throws Exception {
+        List<String> order = Collections.synchronizedList(new ArrayList<>());
+        CountDownLatch done = new CountDownLatch(1);
+        start(() -> {
+            synchronized (loop) {
+                loop.atBatchEnd(() -> {
+                    order.add("end");
+                    loop.atBatchEnd(done::countDown);
+                });
+                order.add("thread");
+            }
+        });
+        done.await();
+        assertThat(order).containsExactly("thread", "end");
+    }
+
+    @Test
+    void noWakeUpFromAnotherThreadIsLost() {
+        Semaphore ran = new Semaphore(0);
+        for (int i = 0; i < 40_000; i++) {
+            switch (i % 4) {
+                case 0 -> loop.execute(ran::release);
+                case 1 -> start(ran::release);
+                case 2 -> locked(() -> loop.atBatchEnd(ran::release));
+                default -> locked(() -> loop.schedule(0, ran::release));
+            }
+            ran.acquireUninterruptibly();
+        }
+        assertThat(bug).isNotDone();
+    }
+
+    @Test
+    void aGateBracketsEveryStretchAndCanHoldAThreadBack() throws Exception {
+        AtomicInteger tries = new AtomicInteger();
+        AtomicInteger inside = new AtomicInteger();
+        AtomicInteger wrong = new AtomicInteger();
+        Runnable body = () -> {
+            for (int i = 0; i < 1_000; i++) {
+                wrong.addAndGet(inside.get() == 1 && tries.get() > 20 ? 0 : 1);
+                Thread.yield();
+            }
+        };
+        Thread thread = loop.newThread(body, new Loop.Gate() {
+            @Override
+            public boolean tryMount() {
+                return tries.incrementAndGet() > 20 && inside.incrementAndGet() > 0;
+            }
+
+            @Override
+            public void unmounted() {
+                inside.decrementAndGet();
+            }
+        });
+        thread.start();
+        thread.join();
+        assertThat(wrong).hasValue(0);
+    }
+
+    @Test
+    void spinnersLeaveRoomForOthersAndEachSeesItsInterrupt() throws Exception {
+        int count = 200;
+        CountDownLatch spinning = new CountDownLatch(count);
+        List<Thread> spinners = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            spinners.add(start(() -> {
+                spinning.countDown();
+                while (!Thread.interrupted() && !stop) {
+                    if (Attention.wanted() && loop.sliceUsed()) {
+                        Thread.yield();
+                    }
+                }
+            }));
+        }
+        spinning.await();
+        for (Thread spinner : spinners) {
+            start(() -> {}).join();
+            assertThat(spinner.isAlive()).isTrue();
+            spinner.interrupt();
+            loop.hurry(spinner);
+            spinner.join();
+        }
+        assertThat(bug).isNotDone();
+    }
+
+    @Test
+    void codeThatNeverYieldsStopsNeitherTimersNorThreads() throws Exception {
+        CountDownLatch spinning = new CountDownLatch(3);
+        for (int i = 0; i < 3; i++) {
+            start(() -> {
+                spinning.countDown();
+                while (!stop) {
+                    Thread.onSpinWait();
+                }
+            });
+        }
+        spinning.await();
+        awaitTimer();
+        assertThat(start(() -> {}).join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @Test
+    void hundredsOfThreadsBehindOneClassInitialiserAllFinish() throws Exception {
+        AtomicInteger finished = new AtomicInteger();
+        List<Thread> threads = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            threads.add(start(() -> finished.addAndGet(Slow.ONE)));
+        }
+        INITIALISER_BEGAN.await();
+        awaitTimer();
+        // The hardest case: the initialiser waits for a thread that is queued behind all of them.
+        start(INITIALISER_MAY_END::countDown);
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        assertThat(finished).hasValue(200);
+    }
+
+    @Test
+    void anExceptionFromProtocolCodeStopsTheLoop() throws Exception {
+        RuntimeException thrown = new IllegalStateException("planted");
+        AtomicInteger later = new AtomicInteger();
+        synchronized (loop) {
+            loop.execute(() -> {
+                throw thrown;
+            });
+            loop.execute(later::incrementAndGet);
+        }
+        assertThat(bug.get()).isSameAs(thrown);
+        loop.close();
+        assertThat(later).hasValue(0);
+    }
+
+    @Test
+    void aVirtualThreadStartedByApplicationCodeOutlivesTheLoop() throws Exception {
+        Semaphore go = new Semaphore(0);
+        CompletableFuture<Thread> child = new CompletableFuture<>();
+        start(() -> child.complete(Thread.startVirtualThread(go::acquireUninterruptibly)))
+                .join();
+        loop.close();
+        go.release();
+        assertThat(child.get().join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    private void awaitTimer() throws InterruptedException {
+        CountDownLatch fired = new CountDownLatch(1);
+        locked(() -> loop.schedule(TimeUnit.MILLISECONDS.toNanos(300), fired::countDown));
+        fired.await();
+    }
+
+    private void locked(Runnable code) {
+        synchronized (loop) {
+            code.run();
+        }
+    }
+
+    private Thread start(Runnable body) {
+        Thread thread = loop.newThread(body, OPEN);
+        thread.start();
+        return thread;
+    }
+
+    private static final class Slow {
+        static final int ONE = initialise();
+
+        private static int initialise() {
+            INITIALISER_BEGAN.countDown();
+            try {
+                INITIALISER_MAY_END.await();
+            } catch (InterruptedException e) {
+                throw new AssertionError(e);
+            }
+            return 1;
+        }
+    }
+}

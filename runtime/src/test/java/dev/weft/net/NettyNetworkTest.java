@@ -1,0 +1,235 @@
+package dev.weft.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.model.Address;
+import dev.weft.wire.In;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyNetworkTest {
+    private static final List<Address> CONTROLLERS = List.of(new Address("127.0.0.1", 1));
+    private static final ClusterConfig CLUSTER = ClusterConfig.create(CONTROLLERS, 1);
+    private static final ClusterConfig OTHER = ClusterConfig.create(CONTROLLERS, 1);
+
+    private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private final CarrierLoop serverLoop = CarrierLoop.start(bug::complete);
+    private final CarrierLoop loop = CarrierLoop.start(bug::complete);
+    private final AtomicInteger accepted = new AtomicInteger();
+
+    @AfterEach
+    void close() {
+        loop.close();
+        serverLoop.close();
+        assertThat(bug).isNotDone();
+    }
+
+    @Test
+    void framesOfEverySizeComeBackInOrder() throws Exception {
+        assertEchoes(echoServer("localhost"));
+    }
+
+    @Test
+    void offLoopbackFramesTravelInTls() throws Exception {
+        Address server = echoServer(ownHost());
+        assertEchoes(server);
+        assertThat(talkAsStranger(server, greeting(CLUSTER.id(), Handshake.WIRE_VERSION)))
+                .doesNotContain("WEFT");
+        assertThat(new Client(OTHER, server).closed.get()).isNotEqualTo(Network.REFUSED);
+        assertThat(accepted).hasValue(1);
+    }
+
+    @Test
+    void anotherClusterIsToldSo() throws Exception {
+        assertThat(new Client(OTHER, echoServer("127.0.0.1")).closed.get())
+                .startsWith(Network.MISMATCH)
+                .contains(CLUSTER.id().toString(), OTHER.id().toString());
+        assertThat(accepted).hasValue(0);
+    }
+
+    @Test
+    void aDiallerRefusesAListenerWithAnotherSecret() throws Exception {
+        ClusterConfig wrong = new ClusterConfig(CLUSTER.id(), CONTROLLERS, 1, 32, OTHER.credentials());
+        assertThat(new Client(wrong, echoServer("127.0.0.1")).closed.get()).contains("different secret");
+        assertThat(accepted).hasValue(0);
+    }
+
+    @Test
+    void aListenerDropsGarbageOtherVersionsAndFalseProofs() throws Exception {
+        Address server = echoServer("127.0.0.1");
+        assertThat(talkAsStranger(server, "GET / HTTP/1.1\r\n".getBytes(StandardCharsets.US_ASCII)))
+                .isEmpty();
+        assertThat(talkAsStranger(server, greeting(CLUSTER.id(), Handshake.WIRE_VERSION + 1)))
+                .hasSize(40);
+        byte[] falseProof = Arrays.copyOf(greeting(CLUSTER.id(), Handshake.WIRE_VERSION), 100);
+        assertThat(talkAsStranger(server, falseProof)).hasSize(72);
+        assertThat(accepted).hasValue(0);
+        assertEchoes(server);
+    }
+
+    @Test
+    void aClosedProcessRefuses() throws Exception {
+        Address server = echoServer("127.0.0.1");
+        Client client = new Client(CLUSTER, server);
+        client.opened.await();
+        serverLoop.close();
+        assertThat(client.closed.get()).isNotEqualTo(Network.REFUSED);
+        assertThat(new Client(CLUSTER, server).closed.get()).isEqualTo(Network.REFUSED);
+    }
+
+    @Test
+    void aPortInUseIsNamed() throws Exception {
+        try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getByName("localhost"))) {
+            Address address = new Address("localhost", taken.getLocalPort());
+            assertThatThrownBy(() -> new NettyNetwork(loop, CLUSTER).listen(address))
+                    .hasMessageContaining(address + ": port in use");
+        }
+    }
+
+    @Test
+    void aReplySentJustBeforeCloseArrives() throws Exception {
+        Client client = new Client(CLUSTER, server("127.0.0.1", (connection, _) -> {
+            connection.send(new byte[8 << 20], 0, 8 << 20);
+            connection.close();
+        }));
+        client.send(new byte[1]);
+        assertThat(client.frames.take()).hasSize(8 << 20);
+        assertThat(client.closed.get()).contains("closed");
+    }
+
+    @Test
+    void anInterruptedSenderDisturbsNothing() throws Exception {
+        Client client = new Client(CLUSTER, echoServer("127.0.0.1"));
+        for (int i = 0; i < 100; i++) {
+            Thread.currentThread().interrupt();
+            client.send(new byte[] {(byte) i});
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(client.frames.take()).containsExactly(i);
+        }
+    }
+
+    private void assertEchoes(Address server) throws InterruptedException {
+        Client client = new Client(CLUSTER, server);
+        Random random = new Random(1);
+        List<byte[]> sent = new ArrayList<>();
+        for (int size : new int[] {0, 1, 100, 70_000, 3, 16 << 20, 5}) {
+            byte[] frame = new byte[size];
+            random.nextBytes(frame);
+            sent.add(frame);
+            client.send(frame);
+        }
+        for (byte[] frame : sent) {
+            assertThat(Arrays.mismatch(client.frames.take(), frame)).isEqualTo(-1);
+        }
+    }
+
+    private Address echoServer(String host) {
+        return server(host, (connection, frame) -> connection.send(frame.array(), frame.position(), frame.remaining()));
+    }
+
+    private Address server(String host, BiConsumer<Network.Connection, In> answer) {
+        NettyNetwork network = new NettyNetwork(serverLoop, CLUSTER);
+        synchronized (serverLoop) {
+            network.accept(connection -> {
+                accepted.incrementAndGet();
+                return new Network.Receiver() {
+                    @Override
+                    public void received(In frame) {
+                        answer.accept(connection, frame);
+                    }
+
+                    @Override
+                    public void closed(String reason) {}
+                };
+            });
+        }
+        return network.listen(new Address(host, 0));
+    }
+
+    /** All that the listener says before it hangs up. */
+    private static String talkAsStranger(Address server, byte[] bytes) throws IOException {
+        try (Socket socket = new Socket(server.host(), server.port())) {
+            socket.getOutputStream().write(bytes);
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+        }
+    }
+
+    private static byte[] greeting(UUID cluster, int version) {
+        return ByteBuffer.allocate(40)
+                .put("WEFT".getBytes(StandardCharsets.US_ASCII))
+                .putInt(version)
+                .putLong(cluster.getMostSignificantBits())
+                .putLong(cluster.getLeastSignificantBits())
+                .array();
+    }
+
+    private static String ownHost() throws SocketException {
+        return NetworkInterface.networkInterfaces()
+                .flatMap(NetworkInterface::inetAddresses)
+                .filter(address -> address instanceof Inet4Address && !address.isLoopbackAddress())
+                .map(InetAddress::getHostAddress)
+                .findFirst()
+                .orElseGet(() -> Assumptions.abort("this machine has only loopback addresses"));
+    }
+
+    private final class Client implements Network.Receiver {
+        final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+        final CountDownLatch opened = new CountDownLatch(1);
+        final CompletableFuture<String> closed = new CompletableFuture<>();
+        private final Network.Connection connection;
+
+        Client(ClusterConfig config, Address server) {
+            Network network = new NettyNetwork(loop, config);
+            synchronized (loop) {
+                connection = network.connect(server, this);
+            }
+        }
+
+        void send(byte[] frame) {
+            synchronized (loop) {
+                connection.send(frame, 0, frame.length);
+            }
+        }
+
+        @Override
+        public void opened() {
+            opened.countDown();
+        }
+
+        @Override
+        public void received(In frame) {
+            frames.add(frame.raw(frame.remaining()));
+        }
+
+        @Override
+        public void closed(String reason) {
+            closed.complete(reason);
+        }
+    }
+}

@@ -2,6 +2,8 @@ package dev.weft.cli;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.Server;
+import dev.weft.member.Member;
+import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,6 +4,8 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.UserError;
+import dev.weft.member.Member;
+import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
 import dev.weft.objects.AppCode;
 import dev.weft.objects.Single;

@@ -1,6 +1,7 @@
 package dev.weft.cli;
 
 import dev.weft.local.UserError;
+import dev.weft.member.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

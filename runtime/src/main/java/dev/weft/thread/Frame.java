@@ -4,26 +4,46 @@ import dev.weft.model.Ref;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One call's stay in one shared object. Only its own thread writes to it. */
+/** One call's stay in one shared object. */
 public final class Frame {
-    /** The thread, while this is its innermost frame; null while it calls out, and afterwards. Woven code reads it. */
+    /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
-    /** The body's fields that this call may have assigned. Bit i is field i; fields past 62 share bit 63. */
+    /** The fields assigned since the last save. Bit i is field i; fields past 62 share bit 63. Woven code sets it. */
     public long written;
 
-    /** The fields whose mutable contents this call may have reached, and so may have changed. */
+    /** The fields whose mutable contents were reached, and so may have changed, since the last save. */
     public long reached;
 
-    private final Ref ref;
-    private @Nullable Object body;
+    final Strand strand;
+    final Cell cell;
+    final @Nullable Frame outer;
 
-    public Frame(Ref ref) {
-        this.ref = ref;
+    /** Fields reached before the last save. A local variable may still lead into them. */
+    long aliased;
+
+    /** The whole state at entry, kept if another thread then had unreleased writes; see {@link Saves}. */
+    byte @Nullable [] before;
+
+    /** The cell's other frames. */
+    @Nullable
+    Frame previous;
+
+    @Nullable
+    Frame next;
+
+    @Nullable
+    Object body;
+
+    Frame(Strand strand, Cell cell, @Nullable Object body) {
+        this.strand = strand;
+        this.cell = cell;
+        this.outer = strand.frame;
+        this.body = body;
     }
 
     public Ref ref() {
-        return ref;
+        return cell.ref;
     }
 
     public Object body() {
@@ -31,7 +51,19 @@ public final class Frame {
     }
 
     /** Names the body that is being constructed, so that calls back into it find it. */
-    public void bind(Object body) {
-        this.body = body;
+    public void bind(Object constructed) {
+        body = constructed;
+        cell.body = constructed;
+    }
+
+    long touched() {
+        return written | reached | aliased;
+    }
+
+    void markSaved() {
+        aliased |= reached;
+        written = 0;
+        reached = 0;
+        before = null;
     }
 }

@@ -1,0 +1,159 @@
+package dev.weft.member;
+
+import dev.weft.link.Links;
+import dev.weft.link.ReliableLinks;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.membership.LinuxProcesses;
+import dev.weft.membership.Membership;
+import dev.weft.membership.MembershipClient;
+import dev.weft.membership.NodeMemory;
+import dev.weft.membership.Profile;
+import dev.weft.model.Address;
+import dev.weft.net.NettyNetwork;
+import dev.weft.net.Network;
+import dev.weft.objects.AppCode;
+import dev.weft.objects.ObjectSpace;
+import dev.weft.replication.Replicator;
+import dev.weft.replication.Shards;
+import dev.weft.replication.StoredMemory;
+import dev.weft.store.LogStore;
+import dev.weft.thread.ThreadRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This process as a node or a client. Its threads are daemons. */
+public final class Member implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+    private static final int EXIT_BUG = 70;
+    private static final Duration LEAVE_LIMIT = Duration.ofMillis(1500);
+
+    private final CarrierLoop loop;
+    private final @Nullable LogStore store;
+    private final MembershipClient membership;
+    private final ThreadRuntime threads;
+    private final CompletableFuture<Void> joined = new CompletableFuture<>();
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private @Nullable ObjectSpace space;
+    private boolean closed;
+
+    private Member(
+            MemberOptions options, CarrierLoop loop, Network network, Address address, @Nullable LogStore store) {
+        this.loop = loop;
+        this.store = store;
+        AppCode app = options.app();
+        Profile profile = new Profile(
+                options.name(), options.machine(), store != null, address, app.digest(), LinuxProcesses.self());
+        StoredMemory memory = store == null ? null : new StoredMemory(loop, store);
+        membership = new MembershipClient(
+                loop,
+                network,
+                options.config().controllers(),
+                profile,
+                memory == null ? NodeMemory.NONE : memory,
+                new LinuxProcesses(),
+                new Random());
+        // Each layer hears of a new view before the one above it.
+        Links links = new ReliableLinks(network, loop, membership);
+        Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);
+        threads = new ThreadRuntime(loop, links, membership, shards, app.loader(), runtime -> {
+            space = new ObjectSpace(app, runtime, options.name());
+            space.install();
+            return space.application();
+        });
+        membership.listen(new Membership.Listener() {
+            @Override
+            public void joined() {
+                joined.complete(null);
+            }
+
+            @Override
+            public void refused(String reason) {
+                joined.completeExceptionally(new IllegalStateException(reason));
+                refusal.complete(reason);
+            }
+        });
+        membership.start();
+    }
+
+    /** Binds the address, opens the data folder and begins to join. The message of a failure is fit to print. */
+    public static Member start(MemberOptions options) {
+        CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
+        try {
+            NettyNetwork network = new NettyNetwork(loop, options.config());
+            Address address = network.listen(options.listen());
+            Path folder = options.dataDir();
+            LogStore store = folder == null
+                    ? null
+                    : LogStore.open(loop, folder, options.config().id().toString(), options.name());
+            synchronized (loop) {
+                return new Member(options, loop, network, address, store);
+            }
+        } catch (IOException e) {
+            loop.close();
+            throw new UncheckedIOException(e.getMessage(), e);
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+    }
+
+    /** Throws IllegalStateException with the cause, if the cluster refuses this process or the time runs out */
+    public void awaitJoined(Duration limit) throws InterruptedException {
+        try {
+            joined.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+        } catch (TimeoutException e) {
+            synchronized (loop) {
+                throw new IllegalStateException(
+                        "could not join the cluster in " + limit.toSeconds() + " s: " + membership.waitingFor(), e);
+            }
+        }
+    }
+
+    /** Returns, with the reason, only if the cluster refuses this process for good. */
+    public String awaitRefusal() {
+        return refusal.join();
+    }
+
+    /** Leaves the cluster. Threads that are still inside shared calls or monitors fail. */
+    @Override
+    public void close() {
+        CountDownLatch left = new CountDownLatch(1);
+        synchronized (loop) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            membership.leave(!threads.isIdle(), left::countDown);
+            threads.close();
+        }
+        try {
+            if (!left.await(LEAVE_LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
+                LOG.warn("the controllers did not confirm that this process has left; its lease will run out");
+            }
+            if (store != null) {
+                store.close();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            LOG.warn("could not close the data folder", e);
+        } finally {
+            Objects.requireNonNull(space).close();
+            loop.close();
+        }
+    }
+}

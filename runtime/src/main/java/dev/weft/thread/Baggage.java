@@ -1,0 +1,45 @@
+package dev.weft.thread;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+
+/**
+ * What travels with the head of a thread, in calls and in returns alike.
+ *
+ * @param interrupted the interrupt status
+ * @param overloaded whether the thread has passed a member that is overloaded
+ * @param raised pairs of a sender and the number of its newest interrupt that has been raised
+ * @param anchors incarnations on which the thread holds an application lock between calls
+ */
+record Baggage(boolean interrupted, boolean overloaded, long[] raised, long[] anchors) implements Writable {
+    static final long[] NONE = {};
+
+    static Baggage read(In in) {
+        int flags = in.u8();
+        return new Baggage((flags & 1) != 0, (flags & 2) != 0, readNumbers(in), readNumbers(in));
+    }
+
+    @Override
+    public void write(Out out) {
+        out.u8((interrupted ? 1 : 0) | (overloaded ? 2 : 0));
+        writeNumbers(out, raised);
+        writeNumbers(out, anchors);
+    }
+
+    static long[] readNumbers(In in) {
+        int count = in.count();
+        long[] numbers = count == 0 ? NONE : new long[count];
+        for (int i = 0; i < count; i++) {
+            numbers[i] = in.varint();
+        }
+        return numbers;
+    }
+
+    static void writeNumbers(Out out, long[] numbers) {
+        out.varint(numbers.length);
+        for (long number : numbers) {
+            out.varint(number);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Return;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Takes a thread to an object's owner and back. A member that does not own the object redirects the caller and never
+ * forwards, since a forwarder would be outside the footprint.
+ */
+final class Calls {
+    private final Site site;
+
+    /** Outstanding calls, by callee. */
+    private final Long2IntOpenHashMap outstanding = new Long2IntOpenHashMap();
+
+    /** Calls that have arrived and have not begun. */
+    private int backlog;
+
+    Calls(Site site) {
+        this.site = site;
+    }
+
+    boolean isOverloaded() {
+        return backlog > Limits.BACKLOG;
+    }
+
+    /** Performs the operation wherever the object is. */
+    Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
+        Route route = new Route(site, strand, op, ref, 0);
+        for (int bounces = 0; ; bounces++) {
+            strand.await(route::find);
+            if (route.isHere()) {
+                return site.operations.run(strand, op, route, payload);
+            }
+            Reply reply = callOut(strand, route, payload);
+            switch (reply.kind()) {
+                case MOVED -> route.redirect(reply.number());
+                case REFUSED -> throw new RefusedError(reply.text());
+                case DONE, FAILED -> {
+                    return reply;
+                }
+            }
+            if (bounces > 1) {
+                strand.pause(Limits.MILLI); // two members each name the other while an object passes between them
+            }
+        }
+    }
+
+    private Reply callOut(Strand strand, Route route, byte[] payload) {
+        long target = route.owner;
+        Strand.Outcall call;
+        int size;
+        synchronized (site.loop) {
+            strand.checkAlive();
+            if (site.isGone(target)) {
+                return Reply.of(Reply.Kind.MOVED, 0);
+            }
+            size = strand.footprint.size();
+            if (strand.footprint.through(site.self) == 0) {
+                strand.footprint.push(site.self, 0);
+            }
+            call = new Strand.Outcall(target, strand.outcall, strand.footprint.size());
+            strand.outcall = call;
+            count(target, 1);
+            site.send(
+                    target,
+                    new Call(
+                            strand.id,
+                            strand.depth,
+                            route.delayMillis(),
+                            strand.footprint,
+                            strand.depart(),
+                            route.op,
+                            route.ref,
+                            payload));
+        }
+        boolean entered = false;
+        try {
+            while (true) {
+                strand.await(() -> call.reply != null || strand.incoming != null);
+                if (call.reply != null) {
+                    entered = route.op == Op.ENTER && call.reply.kind() == Reply.Kind.DONE;
+                    return call.reply;
+                }
+                serve(strand);
+            }
+        } finally {
+            synchronized (site.loop) {
+                strand.outcall = call.outer;
+                strand.footprint.truncate(size);
+                count(target, -1);
+                dropIncoming(strand);
+                if (entered) {
+                    strand.footprint.push(target, route.ref.hash());
+                }
+            }
+        }
+    }
+
+    private void count(long callee, int change) {
+        outstanding.addTo(callee, change);
+        site.expect(callee, change);
+    }
+
+    void returned(long from, Return message) {
+        Strand strand = site.strands.get(message.thread());
+        if (strand == null || strand.death != null || strand.outcall == null || strand.outcall.target != from) {
+            return;
+        }
+        strand.outcall.reply = message.reply();
+        strand.arrive(message.baggage());
+        if (strand.overloaded && strand.life != null) {
+            strand.overloaded = false;
+            site.origin.holdBack();
+        }
+        site.fence.checkAnchors(strand);
+    }
+
+    void called(long from, Call call) {
+        Strand strand = site.strands.get(call.thread());
+        if (strand == null ? site.fence.wasCondemned(call.thread()) : strand.death != null) {
+            return;
+        }
+        if (site.fence.goneFrom(call.footprint()) != 0) {
+            return; // the caller will see the same eviction
+        }
+        if (strand == null) {
+            strand = new Strand(site, call.thread(), call.footprint());
+            site.strands.put(strand.id, strand);
+        }
+        strand.footprint = call.footprint();
+        strand.incoming = call;
+        strand.caller = from;
+        backlog++;
+        Strand visitor = strand;
+        Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
+        strand.arrive(call.baggage());
+        site.fence.checkAnchors(strand);
+        if (fresh != null) {
+            fresh.start();
+        }
+    }
+
+    /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
+    private void visit(Strand strand) {
+        try {
+            while (serve(strand)) {
+                strand.await(() -> strand.incoming != null);
+            }
+        } catch (ThreadFailedError e) {
+            synchronized (site.loop) {
+                dropIncoming(strand);
+                strand.thread = null;
+            }
+        }
+    }
+
+    private void dropIncoming(Strand strand) {
+        if (strand.incoming != null) {
+            strand.incoming = null;
+            backlog--;
+        }
+    }
+
+    /** Runs the incoming call and sends the head back. Returns whether the strand still needs its Java thread. */
+    private boolean serve(Strand strand) {
+        Call call = Objects.requireNonNull(strand.incoming);
+        long caller = strand.caller;
+        int depth = strand.depth;
+        strand.depth = call.depth();
+        Reply reply;
+        try {
+            Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
+            strand.await(() -> {
+                dropIncoming(strand);
+                return route.find();
+            });
+            reply = route.isHere()
+                    ? site.operations.run(strand, call.op(), route, call.payload())
+                    : Reply.of(Reply.Kind.MOVED, route.owner);
+        } catch (RuntimeException | Error e) {
+            strand.checkAlive();
+            reply = Reply.of(Reply.Kind.REFUSED, e instanceof RefusedError ? "" + e.getMessage() : e.toString());
+        } finally {
+            strand.depth = depth;
+        }
+        Reply answer = reply;
+        boolean[] stays = {true};
+        strand.await(() -> {
+            site.send(caller, new Return(strand.id, strand.depart(), answer));
+            stays[0] = headLeft(strand);
+            return true;
+        });
+        return stays[0];
+    }
+
+    private boolean headLeft(Strand strand) {
+        int kept = strand.outcall == null ? 0 : strand.outcall.footprint;
+        strand.footprint.truncate(Math.max(kept, strand.footprint.through(site.self)));
+        if (strand.outcall != null) {
+            return true;
+        }
+        if (strand.pins > 0) {
+            site.joins.watch(strand);
+            return true;
+        }
+        strand.thread = null;
+        if (strand.held == null) {
+            site.strands.remove(strand.id);
+        }
+        return false;
+    }
+
+    /** A caller's error does not wait for an eviction; only its locks do. */
+    void tick() {
+        outstanding.values().removeIf((int count) -> count == 0);
+        for (long callee : outstanding.keySet().toLongArray()) {
+            if (site.links.silenceNanos(callee) > Limits.PATIENCE_NANOS) {
+                String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over 4 s";
+                for (Strand strand : List.copyOf(site.strands.values())) {
+                    for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+                        if (call.target == callee) {
+                            site.fence.kill(strand, reason);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A shared object while it is in use, or kept in the heap, on its owner: its body, its monitor and its last save. */
+final class Cell {
+    /** Fields that a dead thread may have changed without the monitor. */
+    record Stain(Cell cell, long fields) {}
+
+    final Ref ref;
+    final int shard;
+
+    /** The shard's term when the cell was opened. It orders fencing tokens, and names a loan. */
+    final int term;
+
+    /** Operations in progress, holds and stains. The cell stays on this node while there are any. */
+    int users;
+
+    /** The shard has moved on, and saves go through its new primary; see {@link Loans}. */
+    boolean borrowed;
+
+    /** The cell has left the table, and whoever still uses it is dead. */
+    boolean discarded;
+
+    /** Code in this object has reached outside it, and may have left references to the body there. */
+    boolean exposed;
+
+    boolean mustStay;
+
+    @Nullable
+    Object body;
+
+    /** The last state written; null if the object does not exist. */
+    byte @Nullable [] state;
+
+    /** The stamp of the last record written through this cell, or 0. */
+    long stamp;
+
+    /** Loads or constructs the body, or deletes the object. Others wait to enter. */
+    @Nullable
+    Strand maker;
+
+    /** Turns the state into bytes or back. There is one at a time. */
+    @Nullable
+    Strand saver;
+
+    /** While set, no other thread runs in the object. */
+    volatile @Nullable Strand frozenBy;
+
+    /** Strands to wake when the maker or the saver is done. */
+    private @Nullable List<Strand> sleepers;
+
+    @Nullable
+    Frame frames;
+
+    /** Strands that may be running code in the object. */
+    int active;
+
+    @Nullable
+    Strand holder;
+
+    @Nullable
+    Cell heldBelow;
+
+    /** Fields touched by frames that the holder has left since it took the monitor. */
+    long heldTouched;
+
+    /** The holder was woken by a notify, which must pass on if it dies before releasing. */
+    boolean holderNotified;
+
+    /** This hold's fencing token, or 0 if nobody has asked. */
+    long token;
+
+    /** First come, first served. Not empty only while there is a holder. */
+    final ArrayDeque<Strand> queue = new ArrayDeque<>(0);
+
+    @Nullable
+    LinkedHashSet<Strand> waiters;
+
+    Cell(Ref ref, int shard, int term, byte @Nullable [] state) {
+        this.ref = ref;
+        this.shard = shard;
+        this.term = term;
+        this.state = state;
+    }
+
+    /** A step that is not yet done. */
+    boolean sleep(Strand strand) {
+        if (sleepers == null) {
+            sleepers = new ArrayList<>();
+        }
+        sleepers.add(strand);
+        return false;
+    }
+
+    void wakeSleepers() {
+        if (sleepers != null) {
+            sleepers.forEach(Strand::wake);
+            sleepers = null;
+        }
+    }
+
+    Frame push(Strand strand) {
+        Frame frame = new Frame(strand, this, body);
+        frame.next = frames;
+        if (frames != null) {
+            frames.previous = frame;
+        }
+        frames = frame;
+        strand.setFrame(frame);
+        return frame;
+    }
+
+    void pop(Frame frame) {
+        if (frame.previous == null) {
+            frames = frame.next;
+        } else {
+            frame.previous.next = frame.next;
+        }
+        if (frame.next != null) {
+            frame.next.previous = frame.previous;
+        }
+        frame.previous = null;
+        frame.next = null;
+        frame.strand.setFrame(frame.outer);
+    }
+
+    /** The fields that the strand may have changed and not saved. */
+    long touchedBy(Strand strand) {
+        long touched = holder == strand ? heldTouched : 0;
+        for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
+            if (frame.cell == this && frame.body == body) {
+                touched |= frame.touched();
+            }
+        }
+        return touched;
+    }
+
+    boolean hasWaiters() {
+        return waiters != null && !waiters.isEmpty();
+    }
+
+    /** Everyone who runs in the object, holds its monitor or waits for it. */
+    List<Strand> occupants() {
+        Set<Strand> occupants = new LinkedHashSet<>(queue);
+        for (Frame frame = frames; frame != null; frame = frame.next) {
+            occupants.add(frame.strand);
+        }
+        if (waiters != null) {
+            occupants.addAll(waiters);
+        }
+        for (Strand strand : new Strand[] {holder, maker, saver}) {
+            if (strand != null) {
+                occupants.add(strand);
+            }
+        }
+        return List.copyOf(occupants);
+    }
+}

@@ -1,0 +1,162 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.placement.ShardMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's objects that are in the heap. A small idle object is dropped, since loading it again costs less than
+ * having the collector keep it; one that is costly to load, or that code may still refer to, stays for a while.
+ */
+final class Cells {
+    private static final int COSTLY_BYTES = 1024;
+
+    /** What an idle cell is taken to cost besides its state. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    /** Counted in saved bytes; a body takes several times that. */
+    private final long idleLimitBytes = Runtime.getRuntime().maxMemory() / 16;
+
+    private final Site site;
+    private final Map<Ref, Cell> table = new HashMap<>();
+
+    /** Idle cells that may be dropped, oldest first, with their weights. */
+    private final LinkedHashMap<Cell, Integer> idle = new LinkedHashMap<>();
+
+    private long idleBytes;
+
+    /** For each shard, its cells with unsaved records, in stamp order. Each entry counts as a use of the cell. */
+    private final Int2ObjectOpenHashMap<ArrayDeque<Unsaved>> unsaved = new Int2ObjectOpenHashMap<>();
+
+    private record Unsaved(Cell cell, long stamp) {}
+
+    Cells(Site site) {
+        this.site = site;
+    }
+
+    @Nullable
+    Cell get(Ref ref) {
+        return table.get(ref);
+    }
+
+    Collection<Cell> all() {
+        return table.values();
+    }
+
+    Cell open(Ref ref, int shard) {
+        Cell cell =
+                new Cell(ref, shard, site.shards().term(shard), site.shards().read(shard, ref));
+        table.put(ref, cell);
+        return cell;
+    }
+
+    void use(Cell cell) {
+        if (cell.users++ == 0) {
+            forgetIdle(cell);
+        }
+    }
+
+    void leave(Cell cell) {
+        if (--cell.users > 0 || cell.discarded) {
+            return;
+        }
+        if (cell.borrowed) {
+            drop(cell);
+            site.loans.giveBack(cell);
+        } else if (cell.body == null || cell.state == null) {
+            drop(cell);
+        } else if (!cell.mustStay) {
+            keepOrDrop(cell, cell.state.length);
+        }
+    }
+
+    private void keepOrDrop(Cell cell, int bytes) {
+        if (bytes < COSTLY_BYTES && !cell.exposed) {
+            drop(cell);
+            return;
+        }
+        idle.put(cell, bytes + OVERHEAD_BYTES);
+        idleBytes += bytes + OVERHEAD_BYTES;
+        while (idleBytes > idleLimitBytes && idle.size() > 1) {
+            drop(idle.firstEntry().getKey());
+        }
+    }
+
+    /** The cell stays until the record is saved, so that whoever reads the object knows to wait for it. */
+    void written(Cell cell, long stamp) {
+        cell.stamp = stamp;
+        if (!cell.borrowed) {
+            use(cell);
+            unsaved.computeIfAbsent(cell.shard, shard -> new ArrayDeque<>()).add(new Unsaved(cell, stamp));
+        }
+    }
+
+    void saved(int shard) {
+        ArrayDeque<Unsaved> queue = unsaved.get(shard);
+        while (queue != null && !queue.isEmpty() && site.ledger.isSaved(shard, queue.getFirst().stamp)) {
+            leave(queue.removeFirst().cell);
+        }
+    }
+
+    /** Drops the shard's idle cells, and returns those in use. */
+    List<Cell> handOver(int shard) {
+        releaseUnsaved(shard);
+        List<Cell> busy = new ArrayList<>();
+        for (Cell cell : List.copyOf(table.values())) {
+            if (cell.shard == shard && cell.users == 0) {
+                drop(cell);
+            } else if (cell.shard == shard) {
+                busy.add(cell);
+            }
+        }
+        return busy;
+    }
+
+    void viewChanged(ShardMap before, ShardMap now) {
+        if (before == now || before.count() == 0) {
+            return;
+        }
+        for (Cell cell : List.copyOf(table.values())) {
+            if (before.generation(cell.shard) != now.generation(cell.shard)) {
+                releaseUnsaved(cell.shard);
+                discard(cell, "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off");
+            }
+        }
+    }
+
+    private void releaseUnsaved(int shard) {
+        ArrayDeque<Unsaved> queue = unsaved.remove(shard);
+        if (queue != null) {
+            queue.forEach(entry -> leave(entry.cell));
+        }
+    }
+
+    /** Gives up a cell that can no longer be trusted, and fails whoever is in it. */
+    void discard(Cell cell, String reason) {
+        if (!cell.discarded) {
+            drop(cell);
+            cell.occupants().forEach(strand -> site.fence.kill(strand, reason));
+        }
+    }
+
+    private void drop(Cell cell) {
+        forgetIdle(cell);
+        cell.discarded = true;
+        table.remove(cell.ref, cell);
+    }
+
+    private void forgetIdle(Cell cell) {
+        Integer weight = idle.isEmpty() ? null : idle.remove(cell);
+        if (weight != null) {
+            idleBytes -= weight;
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.weft.thread;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/** What one member knows of a thread's death; see {@link Fence}. */
+final class Death {
+    final String reason;
+    final long atNanos;
+
+    /** The monitors that the thread held anywhere, as far as this member knows. */
+    final List<Long> monitors;
+
+    /** The thread is fenced once this epoch is stable. 0 until a view shows the death. */
+    long epoch;
+
+    /** Members that were told, and have not answered. */
+    final LongArrayList unconfirmed = new LongArrayList();
+
+    /** Members that answered that the thread is stuck there. */
+    final LongArrayList stuckAt = new LongArrayList();
+
+    /** Members that told this one, and await its last answer. The first {@code toldStuck} have heard "stuck". */
+    final LongArrayList askers = new LongArrayList();
+
+    int toldStuck;
+
+    /** The thread has had its error. Written by its own Java thread. */
+    volatile boolean thrown;
+
+    /** The thread is inside a monitor that is not, or may no longer be, its own. */
+    volatile boolean skipHandlers;
+
+    /** The Java thread was interrupted only to wake it. */
+    boolean kicked;
+
+    Death(String reason, long atNanos, List<Long> monitors) {
+        this.reason = reason;
+        this.atNanos = atNanos;
+        this.monitors = monitors;
+    }
+}

@@ -1,0 +1,391 @@
+package dev.weft.thread;
+
+import dev.weft.loop.Attention;
+import dev.weft.loop.Loop;
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Message.Dead;
+import dev.weft.thread.Message.Stopped;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Declares threads dead, stops them, and frees their monitors once no part of them can run (P6, P7).
+ *
+ * <pre>
+ * alive -> dead     its footprint or a callee is evicted; the view condemns it; a member says Dead; or this member
+ *                   gives up on it. The member tells all of the footprint that it knows, and the callees.
+ * dead -> listed    a view shows the death, as an eviction or, on request, a condemnation. That view's fence epoch is
+ *                   the thread's. Every member with a part of the thread finds out from the same view or from Dead.
+ * dead -> stopped   its Java thread has left all shared calls and monitors, or is reported stuck in library code.
+ * listed and stopped -> fenced
+ *                   the epoch is stable and no member reports the thread stuck. Its writes are undone, its monitors freed.
+ * </pre>
+ *
+ * <p>A member reports an epoch only when each of its dead threads is listed, has stopped here, and has stopped on every
+ * unevicted member that it told.
+ */
+final class Fence {
+    private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
+    private static final long CHECK_NANOS = 2 * Limits.MILLI;
+    private static final long WAITING_CHECK_NANOS = 50 * Limits.MILLI;
+
+    /** Longer than a message of a condemned thread can be in flight between two members that both stay. */
+    private static final long REMEMBER_NANOS = 60_000 * Limits.MILLI;
+
+    private final Site site;
+
+    /** Dead and not yet fenced. */
+    private final Set<Strand> dead = new LinkedHashSet<>();
+
+    /** Monitors that dead waiters regained only to run their handlers. */
+    private final Map<Strand, Cell> regained = new HashMap<>();
+
+    private final Map<Cell, List<Cell.Stain>> stains = new HashMap<>();
+    private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
+    private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
+    private long scannedEpoch = -1;
+    private long reportedEpoch = -1;
+    private List<View.Stuck> reportedStuck = List.of();
+    private Loop.@Nullable Timer timer;
+    private boolean checkIsNear;
+    private boolean attention;
+
+    Fence(Site site) {
+        this.site = site;
+    }
+
+    /** Gives up on the thread for a reason that no view shows yet. */
+    void kill(Strand strand, String reason) {
+        die(strand, reason, false);
+    }
+
+    private Death die(Strand strand, String reason, boolean listed) {
+        Death death = strand.death;
+        if (death == null) {
+            death = new Death(reason, site.loop.nanoTime(), strand.footprint.monitors());
+            strand.death = death;
+            LOG.debug("thread {} failed: {}", strand.id, reason);
+            dead.add(strand);
+            tellOthers(strand, death, listed);
+            if (!listed && site.expelled() == null) {
+                site.membership.condemn(strand.id, reason);
+            }
+            site.interrupts.arrived(strand);
+            strand.wake();
+            kick(strand, death);
+            setAttention(true);
+        }
+        if (listed && death.epoch == 0) {
+            death.epoch = site.view().fenceEpoch();
+        }
+        checkSoon();
+        return death;
+    }
+
+    private void tellOthers(Strand strand, Death death, boolean listed) {
+        LongOpenHashSet others = new LongOpenHashSet(strand.anchors);
+        for (int i = 0; i < strand.footprint.size(); i++) {
+            others.add(strand.footprint.member(i));
+        }
+        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+            others.add(call.target);
+        }
+        others.remove(site.self);
+        for (long other : others) {
+            if (!site.isGone(other)) {
+                death.unconfirmed.add(other);
+                site.send(other, new Dead(strand.id, listed, death.reason));
+            }
+        }
+    }
+
+    /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
+    private static void kick(Strand strand, Death death) {
+        boolean started = strand.life != null && !strand.life.ordinary;
+        if (strand.thread != null && !strand.isBlocked() && (started || strand.isInside())) {
+            death.kicked = true;
+            strand.raise();
+        }
+    }
+
+    void told(long from, Dead message) {
+        Strand strand = site.strands.get(message.thread());
+        if (strand == null) {
+            site.send(from, new Stopped(message.thread(), false));
+        } else {
+            die(strand, message.reason(), message.listed()).askers.add(from);
+        }
+    }
+
+    void confirmed(long from, Stopped message) {
+        Strand strand = site.strands.get(message.thread());
+        Death death = strand == null ? null : strand.death;
+        if (death != null) {
+            death.unconfirmed.rem(from);
+            death.stuckAt.rem(from);
+            if (message.stuck()) {
+                death.stuckAt.add(from);
+            }
+            checkSoon();
+        }
+    }
+
+    void viewChanged(View view) {
+        long now = site.loop.nanoTime();
+        while (!condemnedAt.isEmpty() && now - condemnedAt.firstEntry().getValue() > REMEMBER_NANOS) {
+            condemnedAt.pollFirstEntry();
+        }
+        view.condemned().forEach((thread, reason) -> {
+            condemnedAt.putLast(thread, now);
+            Strand strand = site.strands.get(thread);
+            if (strand != null) {
+                die(strand, reason, true);
+            }
+        });
+        if (view.fenceEpoch() != scannedEpoch) {
+            scannedEpoch = view.fenceEpoch();
+            for (Strand strand : List.copyOf(site.strands.values())) {
+                long gone = goneFrom(strand);
+                if (gone != 0) {
+                    die(strand, view.describeGone(gone), true);
+                } else if (strand.head) {
+                    checkAnchors(strand);
+                }
+            }
+        }
+        stuckMonitors.clear();
+        view.stuck().forEach(stuck -> stuckMonitors.addAll(stuck.monitors()));
+        check();
+    }
+
+    private long goneFrom(Strand strand) {
+        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+            if (call.reply == null && site.isGone(call.target)) {
+                return call.target;
+            }
+        }
+        return goneFrom(strand.footprint);
+    }
+
+    /** An evicted member that the footprint names, or 0. */
+    long goneFrom(Footprint footprint) {
+        for (int i = 0; i < footprint.size(); i++) {
+            if (site.isGone(footprint.member(i))) {
+                return footprint.member(i);
+            }
+        }
+        return 0;
+    }
+
+    /** Only the head knows which anchors are current. */
+    void checkAnchors(Strand strand) {
+        for (long anchor : strand.anchors) {
+            if (site.isGone(anchor)) {
+                kill(strand, site.view().describeGone(anchor));
+            }
+        }
+    }
+
+    boolean wasCondemned(ThreadId thread) {
+        return !condemnedAt.isEmpty() && condemnedAt.containsKey(thread);
+    }
+
+    boolean isStuckIn(Ref ref) {
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(ref.hash());
+    }
+
+    /** The member's locks may have moved already, so its threads get no grace inside them. */
+    void expelled(String reason) {
+        for (Strand strand : List.copyOf(site.strands.values())) {
+            die(strand, reason, true).skipHandlers = true;
+        }
+    }
+
+    void freeWhenStopped(Strand strand, Cell cell) {
+        regained.put(strand, cell);
+    }
+
+    /** A dead strand leaves fields that it may have changed without the monitor. */
+    void stain(Strand strand, Cell cell, long fields) {
+        Cell.Stain stain = new Cell.Stain(cell, fields);
+        site.cells.use(cell);
+        if (strand.stains == null) {
+            strand.stains = new ArrayList<>();
+        }
+        strand.stains.add(stain);
+        stains.computeIfAbsent(cell, key -> new ArrayList<>()).add(stain);
+    }
+
+    /** The fields that dead strands may have changed without the monitor, and that have not been put back. */
+    long stained(Cell cell) {
+        long fields = 0;
+        if (!stains.isEmpty()) {
+            for (Cell.Stain stain : stains.getOrDefault(cell, List.of())) {
+                fields |= stain.fields();
+            }
+        }
+        return fields;
+    }
+
+    private void checkSoon() {
+        if (!checkIsNear) {
+            scheduleCheck(CHECK_NANOS);
+        }
+    }
+
+    private void scheduleCheck(long nanos) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        checkIsNear = nanos == CHECK_NANOS;
+        timer = site.loop.schedule(nanos, () -> {
+            checkIsNear = false;
+            check();
+        });
+    }
+
+    private void check() {
+        View view = site.view();
+        long now = site.loop.nanoTime();
+        boolean mayReport = true;
+        boolean anyRuns = false;
+        boolean anyUnwinds = false;
+        List<View.Stuck> stuck = new ArrayList<>();
+        for (Strand strand : List.copyOf(dead)) {
+            Death death = Objects.requireNonNull(strand.death);
+            boolean inside = strand.isInside();
+            boolean overdue = now - death.atNanos > Limits.STUCK_NANOS;
+            boolean runs = inside || (strand.life != null && strand.life.runsOn());
+            if (strand.life != null && (!runs || now - death.atNanos > Limits.GRACE_NANOS)) {
+                site.origin.failed(strand);
+            }
+            if (runs && now - death.atNanos > Limits.GRACE_NANOS) {
+                kick(strand, death);
+            }
+            anyRuns |= runs;
+            anyUnwinds |= inside && !overdue;
+            if (!inside) {
+                stopped(strand, death);
+            } else if (overdue) {
+                for (; death.toldStuck < death.askers.size(); death.toldStuck++) {
+                    site.send(death.askers.getLong(death.toldStuck), new Stopped(strand.id, true));
+                }
+            }
+            death.unconfirmed.removeIf((long member) -> site.isGone(member));
+            death.stuckAt.removeIf((long member) -> site.isGone(member));
+            boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
+            mayReport &= accounted;
+            if (inside || !death.stuckAt.isEmpty()) {
+                stuck.add(new View.Stuck(strand.id, death.monitors));
+            } else if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
+                free(strand);
+                if (!runs) {
+                    dead.remove(strand);
+                }
+            }
+        }
+        setAttention(anyRuns);
+        if (mayReport && site.expelled() == null) {
+            report(view.fenceEpoch(), stuck);
+        }
+        if (!dead.isEmpty()) {
+            scheduleCheck(anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
+        }
+    }
+
+    private static boolean isFenced(Strand strand, Death death, View view) {
+        return view.stableEpoch() >= death.epoch
+                && view.stuck().stream().noneMatch(stuck -> stuck.thread().equals(strand.id));
+    }
+
+    private void report(long epoch, List<View.Stuck> stuck) {
+        if (epoch != reportedEpoch || !stuck.equals(reportedStuck)) {
+            if (!reportedStuck.containsAll(stuck)) {
+                LOG.warn("dead threads are stuck in library code, and keep their locks until they are out: {}", stuck);
+            }
+            reportedEpoch = epoch;
+            reportedStuck = stuck;
+            site.membership.report(epoch, stuck);
+        }
+    }
+
+    private void stopped(Strand strand, Death death) {
+        death.askers.forEach((long asker) -> site.send(asker, new Stopped(strand.id, false)));
+        death.askers.clear();
+        death.toldStuck = 0;
+        Cell cell = regained.remove(strand);
+        if (cell != null) {
+            freeMonitor(strand, cell);
+        }
+    }
+
+    private void free(Strand strand) {
+        site.strands.remove(strand.id, strand);
+        strand.unpinAll();
+        while (strand.held != null) {
+            freeMonitor(strand, strand.held);
+        }
+        if (strand.stains != null) {
+            for (Cell.Stain stain : strand.stains) {
+
+                undo(stain.cell(), stain.fields(), janitor -> {}, () -> unstain(stain));
+            }
+            strand.stains = null;
+        }
+    }
+
+    private void unstain(Cell.Stain stain) {
+        List<Cell.Stain> all = Objects.requireNonNull(stains.get(stain.cell()));
+        all.remove(stain);
+        if (all.isEmpty()) {
+            stains.remove(stain.cell());
+        }
+        site.cells.leave(stain.cell());
+    }
+
+    private void freeMonitor(Strand strand, Cell cell) {
+        undo(cell, cell.heldTouched, janitor -> site.monitors.transfer(strand, janitor, cell), () -> {
+            if (cell.holderNotified) {
+                site.monitors.signal(cell, false);
+            }
+            site.monitors.free(Objects.requireNonNull(cell.holder), cell);
+        });
+    }
+
+    /** Restoring runs application code, such as hashCode, so it takes a thread. Both callbacks run under the lock. */
+    private void undo(Cell cell, long fields, Consumer<Strand> first, Runnable then) {
+        if (fields == 0 || cell.discarded || site.expelled() != null) {
+            then.run();
+            return;
+        }
+        first.accept(site.origin.chore(janitor -> {
+            site.saves.rollBack(janitor, cell, fields);
+            janitor.await(() -> {
+                then.run();
+                return true;
+            });
+        }));
+    }
+
+    private void setAttention(boolean wanted) {
+        if (wanted && !attention) {
+            Attention.raise();
+        } else if (attention && !wanted) {
+            Attention.lower();
+        }
+        attention = wanted;
+    }
+}

@@ -1,0 +1,118 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where a thread has frames and which monitors it holds: a stack, since Java nests both. Each call carries it.
+ *
+ * <p>An entry is an incarnation with a monitor's hash, or with 0 for a frame on a member that no earlier entry names.
+ * Each re-entry pushes an entry, so it needs no message. What a member remembers while the head is elsewhere is always
+ * a prefix of the true stack, so it never blames an eviction that the thread has left behind.
+ */
+final class Footprint implements Writable {
+    private long[] entries;
+    private int size;
+
+    Footprint(int capacity) {
+        entries = new long[2 * capacity];
+    }
+
+    static Footprint read(In in) {
+        int size = in.count();
+        Footprint footprint = new Footprint(size + 2);
+        for (int i = 0; i < size; i++) {
+            long word = in.varint();
+            footprint.push(word >>> 1, (word & 1) == 0 ? 0 : in.i64());
+        }
+        return footprint;
+    }
+
+    @Override
+    public void write(Out out) {
+        out.varint(size);
+        for (int i = 0; i < size; i++) {
+            out.varint(member(i) << 1 | (monitor(i) == 0 ? 0 : 1));
+            if (monitor(i) != 0) {
+                out.i64(monitor(i));
+            }
+        }
+    }
+
+    int size() {
+        return size;
+    }
+
+    long member(int index) {
+        return entries[2 * index];
+    }
+
+    long monitor(int index) {
+        return entries[2 * index + 1];
+    }
+
+    void push(long member, long monitor) {
+        if (2 * size == entries.length) {
+            entries = Arrays.copyOf(entries, 4 * size + 4);
+        }
+        entries[2 * size] = member;
+        entries[2 * size + 1] = monitor;
+        size++;
+    }
+
+    void truncate(int newSize) {
+        size = Math.min(size, newSize);
+    }
+
+    /** The size of the shortest prefix that has all of the member's entries. */
+    int through(long member) {
+        int end = size;
+        while (end > 0 && member(end - 1) != member) {
+            end--;
+        }
+        return end;
+    }
+
+    /** The incarnation on which the thread holds the monitor, or 0. */
+    long holder(Ref ref) {
+        int index = find(ref, size);
+        return index < 0 ? 0 : member(index);
+    }
+
+    boolean holdsTwice(Ref ref) {
+        return find(ref, Math.max(0, find(ref, size))) >= 0;
+    }
+
+    /** Takes off the newest hold of the monitor, if there is one. */
+    void pop(Ref ref) {
+        int index = find(ref, size);
+        if (index >= 0) {
+            size--;
+            System.arraycopy(entries, 2 * index + 2, entries, 2 * index, 2 * (size - index));
+        }
+    }
+
+    List<Long> monitors() {
+        Set<Long> monitors = new LinkedHashSet<>();
+        for (int i = 0; i < size; i++) {
+            if (monitor(i) != 0) {
+                monitors.add(monitor(i));
+            }
+        }
+        return List.copyOf(monitors);
+    }
+
+    private int find(Ref ref, int below) {
+        int index = below - 1;
+        while (index >= 0 && monitor(index) != ref.hash()) {
+            index--;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Message.Join;
+import dev.weft.thread.Message.Joined;
+import dev.weft.thread.Message.Unjoin;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This member's open questions to the origins of other threads. */
+final class Joins {
+    /** Completes with the origin's reply, or with a {@link ThreadFailedError} if this member is expelled first. */
+    record Query(long number, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}
+
+    private final Site site;
+    private final Map<Long, Query> open = new LinkedHashMap<>();
+    private long lastNumber;
+
+    Joins(Site site) {
+        this.site = site;
+    }
+
+    Query ask(ThreadId thread, boolean probe) {
+        Query query = new Query(++lastNumber, thread, probe, new CompletableFuture<>());
+        if (site.isGone(thread.origin())) {
+            query.reply.complete(originGone(query));
+        } else {
+            open.put(query.number, query);
+            site.expect(thread.origin(), 1);
+            site.send(thread.origin(), new Join(query.number, thread, probe));
+        }
+        return query;
+    }
+
+    void cancel(Query query) {
+        if (close(query.number) != null) {
+            site.send(query.thread.origin(), new Unjoin(query.number, query.thread));
+        }
+    }
+
+    void answered(Joined joined) {
+        Query query = close(joined.query());
+        if (query != null) {
+            query.reply.complete(joined.reply());
+        }
+    }
+
+    /** A strand that holds an application lock between calls is in no footprint, so it watches its origin. */
+    void watch(Strand strand) {
+        if (!strand.watchesOrigin) {
+            strand.watchesOrigin = true;
+            var unused = ask(strand.id, false).reply.thenRun(() -> {
+                if (strand.pins > 0 && site.strands.get(strand.id) == strand) {
+                    site.fence.kill(strand, "it ended or failed while it held a lock on " + site.nameOf(site.self));
+                }
+            });
+        }
+    }
+
+    void viewChanged() {
+        for (Query query : List.copyOf(open.values())) {
+            if (site.isGone(query.thread.origin())) {
+                answered(new Joined(query.number, originGone(query)));
+            }
+        }
+    }
+
+    void expelled(String reason) {
+        open.values().forEach(query -> query.reply.completeExceptionally(new ThreadFailedError(reason)));
+        open.clear();
+    }
+
+    private Reply originGone(Query query) {
+        String reason = "thread " + query.thread + " failed or is forgotten, with its origin: ";
+        return query.probe
+                ? Reply.of(false)
+                : Reply.of(Reply.Kind.FAILED, reason + site.view().describeGone(query.thread.origin()));
+    }
+
+    private @Nullable Query close(long number) {
+        Query query = open.remove(number);
+        if (query != null) {
+            site.expect(query.thread.origin(), -1);
+        }
+        return query;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.thread;
+
+import dev.weft.model.ThreadId;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A thread from start to end, as its origin sees it; or the end of another process's thread. */
+final class Life implements Threads.Outcome {
+    /** A join from another process, or from this one by ID. */
+    record Joiner(long member, long query) {}
+
+    private final ThreadId thread;
+    private final CountDownLatch done = new CountDownLatch(1);
+
+    /** Whether it is a Java thread of the application's own, which outlives its failure. */
+    final boolean ordinary;
+
+    final @Nullable String name;
+    final long startNanos;
+
+    @Nullable
+    List<Joiner> joiners;
+
+    /** Whether the task of a started thread has come to its end. */
+    boolean exited;
+
+    private @Nullable Object value;
+    private @Nullable Throwable thrown;
+    private byte @Nullable [] encoded;
+
+    Life(ThreadId thread, boolean ordinary, @Nullable String name, long startNanos) {
+        this.thread = thread;
+        this.ordinary = ordinary;
+        this.name = name;
+        this.startNanos = startNanos;
+    }
+
+    static Life ended(ThreadId thread, @Nullable Object value, @Nullable Throwable thrown, byte @Nullable [] encoded) {
+        Life life = new Life(thread, false, null, 0);
+        life.encoded = encoded;
+        life.end(value, thrown);
+        return life;
+    }
+
+    /** Whether a started thread's Java thread is still going. */
+    boolean runsOn() {
+        return !ordinary && !exited;
+    }
+
+    void end(@Nullable Object result, @Nullable Throwable failure) {
+        value = result;
+        thrown = failure;
+        done.countDown();
+    }
+
+    @Override
+    public ThreadId thread() {
+        return thread;
+    }
+
+    @Override
+    public boolean isDone() {
+        return done.getCount() == 0;
+    }
+
+    @Override
+    public void await(long nanos) throws InterruptedException, TimeoutException {
+        if (isDone()) {
+            return;
+        }
+        if (nanos == Long.MAX_VALUE) {
+            done.await();
+        } else if (!done.await(nanos, TimeUnit.NANOSECONDS)) {
+            throw new TimeoutException("thread " + thread + " has not ended");
+        }
+    }
+
+    @Override
+    public @Nullable Object value() {
+        return value;
+    }
+
+    @Override
+    public @Nullable Throwable thrown() {
+        return thrown;
+    }
+
+    @Override
+    public byte @Nullable [] encoded() {
+        return encoded;
+    }
+}

@@ -1,0 +1,31 @@
+package dev.weft.thread;
+
+/** The times and sizes that the promises rest on. */
+final class Limits {
+    static final long MILLI = 1_000_000;
+
+    /** Nested calls of one thread, across all nodes. */
+    static final int CALL_DEPTH = 2_000;
+
+    /** Live threads started by one process. Past this, a start waits for room. */
+    static final int LIVE_THREADS = 200_000;
+
+    /** How long a start waits for room before it is refused. */
+    static final long START_WAIT_NANOS = 30_000 * MILLI;
+
+    /** Threads or calls accepted but not yet run. Past this, a member is overloaded and starts wait. */
+    static final int BACKLOG = 2_048;
+
+    static final long TICK_NANOS = 100 * MILLI;
+
+    /** A silent callee, or an unserved shard, fails its callers after this. With a tick and the grace, under 5 s. */
+    static final long PATIENCE_NANOS = 4_200 * MILLI;
+
+    /** How long a dead thread may run its handlers. */
+    static final long GRACE_NANOS = 200 * MILLI;
+
+    /** A dead thread that has not stopped by now is in library code. */
+    static final long STUCK_NANOS = 600 * MILLI;
+
+    private Limits() {}
+}

@@ -1,0 +1,179 @@
+package dev.weft.thread;
+
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.thread.Message.LoanWrite;
+import dev.weft.thread.Message.LoanWritten;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a shard without failing a thread. The log moves in one step. Each object that is in use stays on the old
+ * primary, on loan, and saves through the new one until it falls idle; meanwhile the new primary redirects its callers.
+ * So an object has one owner and one log at any time.
+ *
+ * <p>A loan ends with the shard's generation, when the borrower fails the object's threads before it reports to the
+ * barrier, or with the borrower, once its eviction is stable.
+ */
+final class Loans {
+    /** A write or a return that the primary has not yet taken. */
+    static final class Request {
+        private final LoanWrite message;
+        private final Cell cell;
+        private final int generation;
+        private final @Nullable Strand writer;
+
+        /** Who has it now; 0 if it must be sent. There is never a second copy in flight. */
+        private long sentTo;
+
+        long stamp;
+
+        private Request(LoanWrite message, Cell cell, int generation, @Nullable Strand writer) {
+            this.message = message;
+            this.cell = cell;
+            this.generation = generation;
+            this.writer = writer;
+        }
+    }
+
+    private record Loan(int shard, int generation, long borrower, int term) {}
+
+    private final Site site;
+    private final Map<Ref, Loan> lent = new HashMap<>();
+    private final Map<Long, Request> requests = new LinkedHashMap<>();
+    private long lastRequest;
+
+    Loans(Site site) {
+        this.site = site;
+    }
+
+    /** Who has an object of a shard that this node serves, or 0 if it is not on loan. */
+    long borrower(Ref ref) {
+        Loan loan = lent.isEmpty() ? null : lent.get(ref);
+        return loan == null ? 0 : loan.borrower;
+    }
+
+    /** The note for the next primary: every object of the shard that is in use, here or on an earlier primary. */
+    byte[] handOver(int shard) {
+        Out note = new Out();
+        for (Cell cell : site.cells.handOver(shard)) {
+            cell.borrowed = true;
+            cell.ref.write(note);
+            note.varint(site.self).varint(cell.term);
+        }
+        lent.forEach((ref, loan) -> {
+            if (loan.shard == shard) {
+                ref.write(note);
+                note.varint(loan.borrower).varint(loan.term);
+            }
+        });
+        lent.values().removeIf(loan -> loan.shard == shard);
+        return note.toBytes();
+    }
+
+    void serving(int shard, byte @Nullable [] note) {
+        for (In in = new In(note == null ? Reply.EMPTY : note); in.remaining() > 0; ) {
+            lent.put(Ref.read(in), new Loan(shard, generation(shard), in.varint(), in.count()));
+        }
+        viewChanged();
+    }
+
+    Request write(Strand writer, Cell cell, byte @Nullable [] value) {
+        return request(writer, cell, false, value);
+    }
+
+    void giveBack(Cell cell) {
+        request(null, cell, true, null);
+    }
+
+    private Request request(@Nullable Strand writer, Cell cell, boolean giveBack, byte @Nullable [] value) {
+        LoanWrite message = new LoanWrite(++lastRequest, cell.ref, cell.term, giveBack, value);
+        Request request = new Request(message, cell, generation(cell.shard), writer);
+        if (writer != null) {
+            site.cells.use(cell);
+        }
+        requests.put(message.request(), request);
+        send(request);
+        return request;
+    }
+
+    private void send(Request request) {
+        long primary = site.view().shards().primary(request.cell.shard);
+        if (request.sentTo == 0 && !site.isGone(primary)) {
+            request.sentTo = primary;
+            site.send(primary, request.message);
+        }
+    }
+
+    void written(long from, LoanWrite write) {
+        int shard = write.ref().shard(site.view().shards().count());
+        long stamp = 0;
+        if (site.serves(shard)) {
+            Loan loan = lent.get(write.ref());
+            boolean current = loan != null && loan.borrower == from && loan.term == write.term();
+            if (write.giveBack()) {
+                stamp = 1;
+                if (current) {
+                    lent.remove(write.ref());
+                    // The borrower's last record may not be saved yet.
+                    site.cells.written(
+                            site.cells.open(write.ref(), shard), site.shards().written(shard));
+                    site.cells.saved(shard);
+                    site.wakeStalled();
+                }
+            } else if (current && !site.shards().congested(shard)) {
+                stamp = site.shards().write(shard, write.ref(), write.value());
+            }
+        }
+        site.send(from, new LoanWritten(write.request(), stamp));
+    }
+
+    void answered(LoanWritten answer) {
+        Request request = requests.get(answer.request());
+        if (request == null) {
+            return;
+        }
+        if (answer.stamp() == 0) {
+            request.sentTo = 0;
+            site.loop.schedule(2 * Limits.MILLI, this::retry);
+            return;
+        }
+        requests.remove(answer.request());
+        request.stamp = answer.stamp();
+        if (request.writer != null) {
+            request.writer.wake();
+            site.cells.leave(request.cell);
+        }
+    }
+
+    void retry() {
+        requests.values().forEach(this::send);
+    }
+
+    void viewChanged() {
+        View view = site.view();
+        boolean stable = view.stableEpoch() == view.fenceEpoch();
+        lent.values()
+                .removeIf(loan -> loan.generation != generation(loan.shard) || (stable && site.isGone(loan.borrower)));
+        requests.values().removeIf(request -> request.generation != generation(request.cell.shard));
+        for (Request request : requests.values()) {
+            if (site.isGone(request.sentTo)) {
+                request.sentTo = 0;
+            }
+        }
+        retry();
+    }
+
+    /** Whether any object is away from the primary of its shard, as far as this node is concerned. */
+    boolean isBorrowing() {
+        return !requests.isEmpty() || site.cells.all().stream().anyMatch(cell -> cell.borrowed);
+    }
+
+    private int generation(int shard) {
+        return site.view().shards().generation(shard);
+    }
+}

@@ -1,0 +1,165 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the thread runtimes of two members say to each other. Each starts with its tag. */
+sealed interface Message extends Writable {
+    static Message read(In in) {
+        int tag = in.u8();
+        return switch (tag) {
+            case 0 ->
+                new Call(
+                        ThreadId.read(in),
+                        in.count(),
+                        in.count(),
+                        Footprint.read(in),
+                        Baggage.read(in),
+                        Op.of(in.u8()),
+                        Ref.read(in),
+                        in.bytes());
+            case 1 -> new Return(ThreadId.read(in), Baggage.read(in), Reply.read(in));
+            case 2 -> new Interrupt(ThreadId.read(in), in.varint(), in.varint());
+            case 3 -> new Raised(in.varint());
+            case 4 -> new Dead(ThreadId.read(in), in.bool(), in.string());
+            case 5 -> new Stopped(ThreadId.read(in), in.bool());
+            case 6 -> new Join(in.varint(), ThreadId.read(in), in.bool());
+            case 7 -> new Joined(in.varint(), Reply.read(in));
+            case 8 -> new Unjoin(in.varint(), ThreadId.read(in));
+            case 9 -> new AskSaved(Baggage.readNumbers(in));
+            case 10 -> new TellSaved(Baggage.readNumbers(in));
+            case 11 -> new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
+            case 12 -> new LoanWritten(in.varint(), in.varint());
+            default -> throw new IllegalArgumentException("unknown thread message " + tag);
+        };
+    }
+
+    /** Moves the head to the receiver. It needs no number: a thread's calls return in reverse order. */
+    record Call(
+            ThreadId thread,
+            int depth,
+            int delayMillis,
+            Footprint footprint,
+            Baggage baggage,
+            Op op,
+            Ref ref,
+            byte[] payload)
+            implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(0));
+            footprint.write(out.varint(depth).varint(delayMillis));
+            baggage.write(out);
+            ref.write(out.u8(op.ordinal()));
+            out.bytes(payload);
+        }
+    }
+
+    /** Moves the head back. */
+    record Return(ThreadId thread, Baggage baggage, Reply reply) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(1));
+            baggage.write(out);
+            reply.write(out);
+        }
+    }
+
+    /** One copy of an interrupt. A sender's numbers rise. */
+    record Interrupt(ThreadId thread, long sender, long number) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(2));
+            out.varint(sender).varint(number);
+        }
+    }
+
+    /** To an interrupt's sender: it has been raised, or the thread is over. */
+    record Raised(long number) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(3).varint(number);
+        }
+    }
+
+    /** The thread is dead. It is {@code listed} if the sender's view shows why, so that a barrier will follow. */
+    record Dead(ThreadId thread, boolean listed, String reason) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(4));
+            out.bool(listed).string(reason);
+        }
+    }
+
+    /** Answers {@link Dead}. If the thread is stuck, a second answer follows once it is out. */
+    record Stopped(ThreadId thread, boolean stuck) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(5));
+            out.bool(stuck);
+        }
+    }
+
+    /** Asks a thread's origin for its outcome, or only whether it is alive. */
+    record Join(long query, ThreadId thread, boolean probe) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(6).varint(query));
+            out.bool(probe);
+        }
+    }
+
+    record Joined(long query, Reply reply) implements Message {
+        @Override
+        public void write(Out out) {
+            reply.write(out.u8(7).varint(query));
+        }
+    }
+
+    record Unjoin(long query, ThreadId thread) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(8).varint(query));
+        }
+    }
+
+    /** Pairs of a shard and a stamp. The primary answers each once that record is saved or lost. */
+    record AskSaved(long[] pairs) implements Message {
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(9), pairs);
+        }
+    }
+
+    /** Pairs of a shard, doubled and plus 1 if the stamp's term is over, and that term's highest saved stamp. */
+    record TellSaved(long[] pairs) implements Message {
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(10), pairs);
+        }
+    }
+
+    /** From the borrower of an object to its shard's primary: write this value, or take the object back. */
+    record LoanWrite(long request, Ref ref, int term, boolean giveBack, byte @Nullable [] value) implements Message {
+        @Override
+        public void write(Out out) {
+            ref.write(out.u8(11).varint(request));
+            out.varint(term).bool(giveBack).bool(value != null);
+            if (value != null) {
+                out.bytes(value);
+            }
+        }
+    }
+
+    /** The record's stamp, or 0 if the receiver does not serve the shard. */
+    record LoanWritten(long request, long stamp) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(12).varint(request).varint(stamp);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.Stamp;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The monitors of this node's objects. A monitor has one holder, named by thread ID, and passes straight to the head of
+ * its queue. Re-entries are counted in the {@link Footprint}, and never come here.
+ *
+ * <p>A dead thread's exits release nothing: {@link Fence} frees its monitors.
+ */
+final class Monitors {
+    private final Site site;
+    private long tokens;
+
+    Monitors(Site site) {
+        this.site = site;
+    }
+
+    /** The outermost entry. Queueing ignores interrupts, as in one process. */
+    void enter(Strand strand, Cell cell) {
+        try {
+            strand.await(() -> {
+                if (!take(strand, cell)) {
+                    return false;
+                }
+                strand.footprint.push(site.self, cell.ref.hash());
+                return true;
+            });
+        } catch (ThreadFailedError e) {
+            synchronized (site.loop) {
+                withdraw(strand, cell);
+            }
+            throw e;
+        }
+    }
+
+    /** A step: done once the strand is the holder. */
+    boolean take(Strand strand, Cell cell) {
+        if (cell.holder == null) {
+            if (site.fence.isStuckIn(cell.ref)) {
+                site.stall(strand); // held on an earlier owner, by a thread that may still run
+                return false;
+            }
+            grant(strand, cell);
+        } else if (cell.holder != strand && strand.awaited == null) {
+            strand.awaited = cell;
+            cell.queue.add(strand);
+        }
+        return cell.holder == strand;
+    }
+
+    /** The outermost exit. The monitor is left even if the state cannot be saved. */
+    void exit(Strand strand, Cell cell) {
+        try {
+            site.saves.release(strand, cell);
+        } finally {
+            synchronized (site.loop) {
+                strand.footprint.pop(cell.ref);
+                if (strand.death == null) {
+                    free(strand, cell);
+                }
+            }
+        }
+        strand.checkAlive();
+    }
+
+    /**
+     * {@code Object.wait}. Returns true if an interrupt ended it, with the status cleared. A waiter that is both
+     * notified and interrupted returns normally with the status set, so that no notification is lost.
+     */
+    boolean await(Strand strand, Cell cell, long nanos) {
+        synchronized (site.loop) {
+            strand.checkAlive();
+            if (strand.clearInterrupt()) {
+                return true;
+            }
+        }
+        site.saves.release(strand, cell);
+        Wait wait = new Wait(strand, cell, nanos);
+        try {
+            strand.await(wait::step);
+        } catch (ThreadFailedError e) {
+            regainToUnwind(strand, cell, wait.begun);
+            throw e;
+        } finally {
+            if (wait.timer != null) {
+                synchronized (site.loop) {
+                    wait.timer.cancel();
+                }
+            }
+        }
+        return wait.interrupted;
+    }
+
+    private final class Wait {
+        private final Strand strand;
+        private final Cell cell;
+        private final long nanos;
+        private Loop.@Nullable Timer timer;
+        private boolean begun;
+        private boolean timedOut;
+        private boolean interrupted;
+
+        Wait(Strand strand, Cell cell, long nanos) {
+            this.strand = strand;
+            this.cell = cell;
+            this.nanos = nanos;
+        }
+
+        boolean step() {
+            if (cell.waiters == null) {
+                cell.waiters = new LinkedHashSet<>(2);
+            }
+            if (!begun) {
+                begun = true;
+                free(strand, cell);
+                cell.waiters.add(strand);
+                strand.awaited = cell;
+                if (nanos > 0) {
+                    timer = site.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
+                        timedOut = true;
+                        strand.wake();
+                    });
+                }
+            }
+            if (cell.waiters.contains(strand)) {
+                interrupted = strand.isInterrupted();
+                if (!interrupted && !timedOut) {
+                    return false;
+                }
+                cell.waiters.remove(strand);
+                strand.awaited = null;
+            }
+            if (!take(strand, cell)) {
+                return false;
+            }
+            if (interrupted) {
+                strand.clearInterrupt();
+            }
+            return true;
+        }
+    }
+
+    /** A dead waiter's handlers are inside the monitor. It has the grace to regain it; after that they are skipped. */
+    private void regainToUnwind(Strand strand, Cell cell, boolean released) {
+        Death death = Objects.requireNonNull(strand.death);
+        if (!released) {
+            return;
+        }
+        synchronized (site.loop) {
+            withdraw(strand, cell);
+        }
+        if (cell.touchedBy(strand) == 0 && (strand.frame == null || strand.frame.cell != cell)) {
+            return; // the block's code is not in this object
+        }
+        strand.block(() -> {
+            if (!cell.discarded && site.expelled() == null && take(strand, cell)) {
+                site.fence.freeWhenStopped(strand, cell);
+                return true;
+            }
+            if (!cell.discarded && !strand.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {
+                return false;
+            }
+            withdraw(strand, cell);
+            death.skipHandlers = true;
+            return true;
+        });
+    }
+
+    /** Takes a dead strand out of line. It has run no code under this hold, so it may give that up at once. */
+    private void withdraw(Strand strand, Cell cell) {
+        boolean notified = strand.notified || (cell.holder == strand && cell.holderNotified);
+        if (cell.holder == strand) {
+            free(strand, cell);
+        } else if (cell.waiters == null || !cell.waiters.remove(strand)) {
+            cell.queue.remove(strand);
+        }
+        strand.awaited = null;
+        strand.notified = false;
+        if (notified) {
+            signal(cell, false);
+        }
+    }
+
+    /** Moves one waiter, or all, to the queue. A step that is always done. */
+    boolean signal(Cell cell, boolean all) {
+        while (cell.waiters != null && !cell.waiters.isEmpty()) {
+            Strand waiter = cell.waiters.removeFirst();
+            waiter.notified = true;
+            if (cell.holder == null) {
+                grant(waiter, cell);
+            } else {
+                cell.queue.add(waiter);
+            }
+            if (!all) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    /** Terms rise when an object changes owner, and the count rises while it does not. */
+    long token(Strand strand, Cell cell) {
+        strand.await(() -> {
+            if (cell.token == 0) {
+                cell.token = Stamp.of(cell.term, ++tokens);
+            }
+            return true;
+        });
+        return cell.token;
+    }
+
+    /** Passes the monitor to the next in line. */
+    void free(Strand strand, Cell cell) {
+        unlink(strand, cell);
+        cell.heldTouched = 0;
+        cell.holderNotified = false;
+        cell.token = 0;
+        Strand next = cell.queue.poll();
+        if (next != null) {
+            grant(next, cell);
+        }
+        site.cells.leave(cell);
+    }
+
+    /** Moves a dead strand's hold, with its unsaved writes, to the thread that will undo them. */
+    void transfer(Strand from, Strand to, Cell cell) {
+        unlink(from, cell);
+        link(to, cell);
+    }
+
+    private void grant(Strand strand, Cell cell) {
+        site.cells.use(cell);
+        link(strand, cell);
+        cell.holderNotified = strand.notified;
+        strand.notified = false;
+        strand.awaited = null;
+        strand.wake();
+    }
+
+    private static void link(Strand strand, Cell cell) {
+        cell.holder = strand;
+        cell.heldBelow = strand.held;
+        strand.held = cell;
+    }
+
+    private static void unlink(Strand strand, Cell cell) {
+        if (strand.held == cell) {
+            strand.held = cell.heldBelow;
+        } else {
+            Cell above = Objects.requireNonNull(strand.held);
+            while (above.heldBelow != cell) {
+                above = Objects.requireNonNull(above.heldBelow);
+            }
+            above.heldBelow = cell.heldBelow;
+        }
+        cell.holder = null;
+        cell.heldBelow = null;
+    }
+}

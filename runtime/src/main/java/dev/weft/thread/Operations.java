@@ -1,0 +1,251 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import dev.weft.model.Ref;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Runs each {@link Op} on the object's owner, on the thread that asked for it. */
+final class Operations {
+    private static final long DELETE_WAIT_NANOS = 2_000 * Limits.MILLI;
+
+    private final Site site;
+
+    Operations(Site site) {
+        this.site = site;
+    }
+
+    Reply run(Strand strand, Op op, Route route, byte[] payload) {
+        Cell cell = route.cell;
+        if (cell == null) {
+            return list(strand, route);
+        }
+        try {
+            return switch (op) {
+                case INVOKE -> Reply.done(invoke(strand, cell, payload));
+                case ENTER -> {
+                    enter(strand, cell);
+                    yield Reply.DONE;
+                }
+                case EXIT -> {
+                    site.monitors.exit(strand, cell);
+                    yield Reply.DONE;
+                }
+                case WAIT -> Reply.of(site.monitors.await(strand, cell, new In(payload).varint()));
+                case NOTIFY, NOTIFY_ALL -> {
+                    strand.await(() -> site.monitors.signal(cell, op == Op.NOTIFY_ALL));
+                    yield Reply.DONE;
+                }
+                case TOKEN -> Reply.of(Reply.Kind.DONE, site.monitors.token(strand, cell));
+                case EXISTS -> Reply.of(exists(strand, cell));
+                case DELETE -> Reply.of(delete(strand, cell));
+                case LIST -> throw new IllegalStateException("a listing has no cell");
+            };
+        } finally {
+            synchronized (site.loop) {
+                site.cells.leave(cell);
+            }
+        }
+    }
+
+    private byte[] invoke(Strand strand, Cell cell, byte[] request) {
+        try {
+            if (!site.app.isSynchronized(cell.ref, request) || cell.holder == strand) {
+                return inFrame(strand, cell, frame -> site.app.invoke(frame, request));
+            }
+            enter(strand, cell);
+            try {
+                return inFrame(strand, cell, frame -> site.app.invoke(frame, request));
+            } finally {
+                site.monitors.exit(strand, cell);
+            }
+        } catch (Thrown e) {
+            strand.checkAlive();
+            return site.app.failure(Objects.requireNonNull(e.getCause()));
+        } catch (RuntimeException | Error e) {
+            strand.checkAlive();
+            return site.app.failure(e);
+        }
+    }
+
+    /** The body is made first: a constructor may take the monitor, so nobody who holds it may wait for one. */
+    private void enter(Strand strand, Cell cell) {
+        make(strand, cell, () -> {});
+        site.monitors.enter(strand, cell);
+    }
+
+    /** Runs the code in a new frame. What it wrote without the monitor is saved before this returns. */
+    <T> T inFrame(Strand strand, Cell cell, Function<Frame, T> code) {
+        make(strand, cell, () -> cell.push(strand));
+        Frame frame = Objects.requireNonNull(strand.frame);
+        try {
+            site.saves.entered(frame);
+            try {
+                return code.apply(frame);
+            } finally {
+                site.saves.returning(frame);
+            }
+        } finally {
+            leave(frame);
+        }
+    }
+
+    private void leave(Frame frame) {
+        Cell cell = frame.cell;
+        Strand strand = frame.strand;
+        boolean mustStay = frame.body != null && site.app.mustStay(frame.body);
+        synchronized (site.loop) {
+            if (frame.body == cell.body) {
+                cell.mustStay = mustStay;
+                if (mustStay && strand.pins > 0) {
+                    strand.pinTo(cell);
+                }
+                if (cell.holder == strand) {
+                    cell.heldTouched |= frame.touched();
+                } else if (strand.death != null && frame.touched() != 0) {
+                    site.fence.stain(strand, cell, frame.touched());
+                }
+            }
+            cell.pop(frame);
+        }
+    }
+
+    /** Gives the cell a body, loaded or constructed, unless it has one. Then runs the action, under the lock. */
+    private void make(Strand strand, Cell cell, Runnable then) {
+        boolean[] mine = {false};
+        strand.await(() -> {
+            if (cell.body != null && (cell.maker == null || cell.maker == strand)) {
+                then.run();
+                return true;
+            }
+            if (cell.maker == strand) {
+                throw new RefusedError(cell.ref + " was called while it was being loaded. A hashCode, equals or"
+                        + " compareTo that its state runs must not call back into it.");
+            }
+            if (cell.maker != null) {
+                return cell.sleep(strand);
+            }
+            cell.maker = strand;
+            mine[0] = true;
+            return true;
+        });
+        if (!mine[0]) {
+            return;
+        }
+        Object body = null;
+        try {
+            body = cell.state == null ? construct(strand, cell) : site.app.load(cell.ref, cell.state);
+        } finally {
+            synchronized (site.loop) {
+                cell.body = body;
+                cell.maker = null;
+                cell.wakeSleepers();
+            }
+        }
+        make(strand, cell, then);
+    }
+
+    private Object construct(Strand strand, Cell cell) {
+        Frame frame;
+        synchronized (site.loop) {
+            frame = cell.push(strand);
+        }
+        try {
+            Object body;
+            try {
+                body = site.app.construct(frame);
+            } catch (Throwable e) {
+                throw new Thrown(e);
+            }
+            frame.bind(body);
+            site.saves.create(strand, cell);
+            return body;
+        } finally {
+            frame.markSaved();
+            leave(frame);
+        }
+    }
+
+    private boolean exists(Strand strand, Cell cell) {
+        boolean[] exists = {false};
+        strand.await(() -> {
+            exists[0] = cell.state != null;
+            return true;
+        });
+        site.saves.awaitSaved(strand, cell);
+        return exists[0];
+    }
+
+    /** Frames of the deleting thread go on in the old body, whose changes no longer count. */
+    private boolean delete(Strand strand, Cell cell) {
+        boolean entered = cell.holder != strand;
+        if (entered) {
+            site.monitors.enter(strand, cell);
+        }
+        try {
+            long deadline = site.loop.nanoTime() + DELETE_WAIT_NANOS;
+            strand.await(() -> {
+                if (cell.maker == null && cell.saver == null && isAlone(strand, cell)) {
+                    cell.maker = strand;
+                    return true;
+                }
+                if (site.loop.nanoTime() - deadline > 0) {
+                    throw new RefusedError(cell.ref + " cannot be deleted while another thread waits on it or runs in"
+                            + " it. Let those calls end first.");
+                }
+                return strand.wakeAt(site.loop.nanoTime() + Limits.MILLI);
+            });
+            try {
+                return site.saves.delete(strand, cell);
+            } finally {
+                synchronized (site.loop) {
+                    cell.maker = null;
+                    cell.wakeSleepers();
+                }
+            }
+        } finally {
+            if (entered) {
+                site.monitors.exit(strand, cell);
+            }
+        }
+    }
+
+    private static boolean isAlone(Strand strand, Cell cell) {
+        for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+            if (frame.strand != strand) {
+                return false;
+            }
+        }
+        return !cell.hasWaiters();
+    }
+
+    private Reply list(Strand strand, Route route) {
+        Out out = new Out();
+        long stamp;
+        synchronized (site.loop) {
+            if (!site.serves(route.shard)) {
+                return Reply.of(Reply.Kind.MOVED, 0);
+            }
+            site.shards().refs(route.shard, Ref.prefix(route.ref.type())).forEach(ref -> ref.write(out));
+            stamp = site.shards().written(route.shard);
+        }
+        site.ledger.await(strand, route.shard, stamp);
+        return Reply.done(out.toBytes());
+    }
+
+    /** Carries what a constructor threw, checked or not. */
+    private static final class Thrown extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Thrown(Throwable cause) {
+            super(cause);
+        }
+
+        @Override
+        public String toString() {
+            return "the constructor threw " + getCause();
+        }
+    }
+}

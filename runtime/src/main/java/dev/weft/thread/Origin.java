@@ -1,0 +1,211 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Message.Join;
+import dev.weft.thread.Message.Joined;
+import dev.weft.thread.Message.Unjoin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The threads that begin on this member: admits and starts them, and tells others how they ended. */
+final class Origin {
+    private static final long HOLD_BACK_NANOS = 5 * Limits.MILLI;
+
+    private final Site site;
+    private final Obituaries obituaries = new Obituaries();
+    private final List<Strand> ordinary = new ArrayList<>();
+    private @Nullable Function<Threads.Outcome, byte[]> encoder;
+    private long lastNumber;
+    private int live;
+    private int notBegun;
+    private boolean holdingBack;
+
+    Origin(Site site) {
+        this.site = site;
+    }
+
+    /** Makes the calling Java thread a logical thread. */
+    Strand attach() {
+        Thread thread = Thread.currentThread();
+        Strand strand = create(true, thread.getName());
+        strand.thread = thread;
+        ordinary.add(strand);
+        return strand;
+    }
+
+    /** Overload is met here, where a thread starts, and never in mid-chain. */
+    boolean admits() {
+        return !holdingBack && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
+    }
+
+    /** A thread came back from a member that is overloaded. */
+    void holdBack() {
+        if (!holdingBack) {
+            holdingBack = true;
+            site.loop.schedule(HOLD_BACK_NANOS, () -> holdingBack = false);
+        }
+    }
+
+    Life start(@Nullable String name, Callable<?> task, Function<Threads.Outcome, byte[]> outcomeEncoder) {
+        encoder = outcomeEncoder;
+        return Objects.requireNonNull(spawn(name, strand -> task).life);
+    }
+
+    /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */
+    Strand chore(Consumer<Strand> work) {
+        return spawn("weft-chore", strand -> () -> {
+            work.accept(strand);
+            return null;
+        });
+    }
+
+    private Strand spawn(@Nullable String name, Function<Strand, Callable<?>> task) {
+        Strand strand = create(false, name);
+        live++;
+        notBegun++;
+        site.newThread(strand, () -> run(strand, task.apply(strand))).start();
+        return strand;
+    }
+
+    private Strand create(boolean isOrdinary, @Nullable String name) {
+        Strand strand = new Strand(site, new ThreadId(site.self, ++lastNumber), new Footprint(1));
+        strand.life = new Life(strand.id, isOrdinary, name, site.loop.nanoTime());
+        strand.head = true;
+        site.strands.put(strand.id, strand);
+        return strand;
+    }
+
+    private void run(Strand strand, Callable<?> task) {
+        Object value = null;
+        Throwable thrown = null;
+        try {
+            synchronized (site.loop) {
+                notBegun--;
+            }
+            strand.checkAlive();
+            value = task.call();
+        } catch (Throwable e) {
+            thrown = e;
+        }
+        synchronized (site.loop) {
+            live--;
+            Life life = Objects.requireNonNull(strand.life);
+            life.exited = true;
+            strand.thread = null;
+            if (strand.death == null) {
+                site.strands.remove(strand.id);
+                strand.unpinAll();
+                end(life, value, thrown);
+            } else if (thrown instanceof ThreadFailedError) {
+                end(life, null, thrown);
+            } else {
+                failed(strand);
+            }
+        }
+    }
+
+    void failed(Strand strand) {
+        Life life = Objects.requireNonNull(strand.life);
+        if (!life.isDone()) {
+            end(life, null, new ThreadFailedError(strand.describe(Objects.requireNonNull(strand.death))));
+        }
+    }
+
+    private void end(Life life, @Nullable Object value, @Nullable Throwable thrown) {
+        if (life.isDone()) {
+            return;
+        }
+        life.end(value, thrown);
+        obituaries.add(life);
+        if (life.joiners != null) {
+            life.joiners.forEach(joiner -> answer(joiner, life));
+            life.joiners = null;
+        }
+    }
+
+    /** Null if the thread is not remembered. */
+    @Nullable
+    Life find(ThreadId thread) {
+        Strand strand = site.strands.get(thread);
+        if (strand == null) {
+            return obituaries.find(thread);
+        }
+        endIfOver(strand);
+        return strand.life;
+    }
+
+    void join(long from, Join join) {
+        Life life = find(join.thread());
+        Life.Joiner joiner = new Life.Joiner(from, join.query());
+        if (join.probe()) {
+            site.send(from, new Joined(join.query(), Reply.of(life != null && !life.isDone())));
+        } else if (life == null) {
+            site.send(from, new Joined(join.query(), Reply.of(Reply.Kind.REFUSED, forgotten(join.thread()))));
+        } else if (life.isDone()) {
+            answer(joiner, life);
+        } else {
+            if (life.joiners == null) {
+                life.joiners = new ArrayList<>(1);
+            }
+            life.joiners.add(joiner);
+        }
+    }
+
+    static String forgotten(ThreadId thread) {
+        return "thread " + thread + " is unknown: it never ran, or its origin has since seen over 100,000 threads end";
+    }
+
+    void unjoin(long from, Unjoin unjoin) {
+        Strand strand = site.strands.get(unjoin.thread());
+        if (strand != null && strand.life != null && strand.life.joiners != null) {
+            strand.life.joiners.remove(new Life.Joiner(from, unjoin.query()));
+        }
+    }
+
+    private void answer(Life.Joiner joiner, Life life) {
+        Function<Threads.Outcome, byte[]> encode = encoder;
+        if (life.thrown() instanceof ThreadFailedError failure) {
+            site.send(
+                    joiner.member(),
+                    new Joined(joiner.query(), Reply.of(Reply.Kind.FAILED, "" + failure.getMessage())));
+        } else if (encode == null || (life.thrown() == null && life.value() == null)) {
+            site.send(joiner.member(), new Joined(joiner.query(), Reply.DONE));
+        } else if (site.expelled() == null) {
+            chore(strand -> {
+                Reply reply = encode(encode, life);
+                synchronized (site.loop) {
+                    site.send(joiner.member(), new Joined(joiner.query(), reply));
+                }
+            });
+        }
+    }
+
+    private static Reply encode(Function<Threads.Outcome, byte[]> encode, Life life) {
+        try {
+            return Reply.done(encode.apply(life));
+        } catch (RuntimeException | Error e) {
+            return Reply.of(Reply.Kind.REFUSED, "the result of thread " + life.thread() + " cannot be sent: " + e);
+        }
+    }
+
+    /** Nothing announces the end of an ordinary thread. */
+    void tick() {
+        ordinary.removeIf(this::endIfOver);
+    }
+
+    private boolean endIfOver(Strand strand) {
+        Life life = Objects.requireNonNull(strand.life);
+        if (life.ordinary && strand.death == null && strand.thread != null && !strand.thread.isAlive()) {
+            site.strands.remove(strand.id);
+            strand.unpinAll();
+            end(life, null, null);
+        }
+        return life.isDone();
+    }
+}

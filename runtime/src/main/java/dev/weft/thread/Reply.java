@@ -1,0 +1,62 @@
+package dev.weft.thread;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.nio.charset.StandardCharsets;
+
+/** The answer to a call or a join. */
+record Reply(Kind kind, byte[] payload) implements Writable {
+    static final byte[] EMPTY = {};
+    static final Reply DONE = new Reply(Kind.DONE, EMPTY);
+
+    /** The order is part of the wire format. */
+    enum Kind {
+        DONE,
+        /** Nothing was done; the payload names the incarnation to try. */
+        MOVED,
+        /** The payload is the message of a {@code RefusedError}. */
+        REFUSED,
+        /** The payload is the message of a {@code ThreadFailedError}. */
+        FAILED
+    }
+
+    private static final Kind[] KINDS = Kind.values();
+
+    static Reply read(In in) {
+        return new Reply(KINDS[in.u8()], in.bytes());
+    }
+
+    static Reply done(byte[] payload) {
+        return new Reply(Kind.DONE, payload);
+    }
+
+    static Reply of(Kind kind, long number) {
+        return new Reply(kind, new Out(10).varint(number).toBytes());
+    }
+
+    static Reply of(Kind kind, String text) {
+        return new Reply(kind, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static Reply of(boolean answer) {
+        return of(Kind.DONE, answer ? 1 : 0);
+    }
+
+    long number() {
+        return new In(payload).varint();
+    }
+
+    boolean yes() {
+        return number() != 0;
+    }
+
+    String text() {
+        return new String(payload, StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void write(Out out) {
+        out.u8(kind.ordinal()).bytes(payload);
+    }
+}

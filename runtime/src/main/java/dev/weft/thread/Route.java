@@ -1,0 +1,109 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.placement.ShardMap;
+import org.jspecify.annotations.Nullable;
+
+/** One operation's search for the member that can perform it. */
+final class Route {
+    /** How long newcomers give a contended, borrowed object to fall idle and go home. */
+    private static final long COURTESY_NANOS = 50 * Limits.MILLI;
+
+    private final Site site;
+    private final Strand strand;
+    final Op op;
+    final Ref ref;
+
+    long owner;
+    int shard;
+
+    /** If the owner is this member: the cell, with a use counted for the operation. Null for a listing. */
+    @Nullable
+    Cell cell;
+
+    private long hint;
+    private boolean delayed;
+    private final long sinceNanos;
+
+    /** @param delayMillis how long the operation has already been looking, on other members */
+    Route(Site site, Strand strand, Op op, Ref ref, int delayMillis) {
+        this.sinceNanos = site.loop.nanoTime() - delayMillis * Limits.MILLI;
+        this.site = site;
+        this.strand = strand;
+        this.op = op;
+        this.ref = ref;
+    }
+
+    boolean isHere() {
+        return owner == site.self;
+    }
+
+    void redirect(long to) {
+        hint = to == site.self ? 0 : to;
+        delayed = true;
+    }
+
+    /** A step: done once there is an owner. Fails the thread if there is none for too long. */
+    boolean find() {
+        owner = locate();
+        if (delayed && !isHere() && delayNanos() > Limits.PATIENCE_NANOS) {
+            site.fence.kill(strand, ref + " cannot be served: its shard has no primary with enough intact copies");
+            strand.checkAlive();
+        }
+        if (owner == 0) {
+            delayed = true;
+            site.stall(strand);
+        }
+        return owner != 0;
+    }
+
+    private long locate() {
+        ShardMap map = site.view().shards();
+        if (map.count() == 0) {
+            return 0;
+        }
+        shard = op == Op.LIST ? Integer.parseInt(ref.key()) : ref.shard(map.count());
+        if (op != Op.LIST) {
+            long holder = strand.footprint.holder(ref);
+            if (holder != 0 && holder != site.self) {
+                return holder;
+            }
+            Cell found = site.cells.get(ref);
+            if (found != null) {
+                return holder == 0 && givesWay(found) ? 0 : use(found);
+            }
+        }
+        if (site.serves(shard)) {
+            if (op == Op.LIST) {
+                return site.self;
+            }
+            long borrower = site.loans.borrower(ref);
+            return borrower == 0 ? use(site.cells.open(ref, shard)) : unlessUseless(borrower);
+        }
+        long next = hint != 0 ? hint : map.primary(shard);
+        hint = 0;
+        return unlessUseless(next);
+    }
+
+    private long unlessUseless(long member) {
+        return member == site.self || site.isGone(member) ? 0 : member;
+    }
+
+    private boolean givesWay(Cell found) {
+        return found.borrowed && !found.queue.isEmpty() && !found.hasWaiters() && delayNanos() < COURTESY_NANOS;
+    }
+
+    private long use(Cell found) {
+        site.cells.use(found);
+        cell = found;
+        return site.self;
+    }
+
+    private long delayNanos() {
+        return site.loop.nanoTime() - sinceNanos;
+    }
+
+    int delayMillis() {
+        return delayed ? (int) (delayNanos() / Limits.MILLI) : 0;
+    }
+}

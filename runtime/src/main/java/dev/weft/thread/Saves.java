@@ -1,0 +1,256 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what to save and when, and undoes what must not be saved.
+ *
+ * <p>A release saves the whole state. So does a call that wrote without the monitor, unless another thread has
+ * unreleased writes: then only the call's own fields go on top of the last saved state.
+ */
+final class Saves {
+    private static final long ALL = -1L;
+
+    private final Site site;
+    private boolean congested;
+
+    Saves(Site site) {
+        this.site = site;
+    }
+
+    /** The holder leaves the monitor, or waits. */
+    void release(Strand strand, Cell cell) {
+        strand.checkAlive();
+        if (cell.touchedBy(strand) != 0 && cell.state != null) {
+            save(strand, cell, body -> site.app.save(body));
+            cell.heldTouched = 0;
+            for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
+                if (frame.cell == cell) {
+                    frame.markSaved();
+                }
+            }
+        }
+        awaitSaved(strand, cell);
+    }
+
+    /** A call that starts beside unreleased writes notes the state, to tell later what it changed itself. */
+    void entered(Frame frame) {
+        Cell cell = frame.cell;
+        if (cell.holder == null || cell.holder == frame.strand || unreleased(frame) == 0) {
+            return;
+        }
+        frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
+        try {
+            frame.before = Snapshots.frozen(frame.strand, cell, () -> site.app.save(frame.body()));
+        } catch (RefusedError e) {
+            frame.before = null; // the holder may put that right before it releases
+        } finally {
+            synchronized (site.loop) {
+                Snapshots.unclaim(cell);
+            }
+        }
+    }
+
+    void returning(Frame frame) {
+        if (frame.strand.death == null && frame.cell.holder != frame.strand) {
+            if (frame.touched() != 0) {
+                saveUnlocked(frame);
+            }
+            awaitSaved(frame.strand, frame.cell);
+        }
+    }
+
+    /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
+    void checkpoint(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && (frame.written | frame.reached) != 0 && frame.cell.holder != strand) {
+            saveUnlocked(frame);
+            awaitSaved(strand, frame.cell);
+        }
+    }
+
+    private void saveUnlocked(Frame frame) {
+        Cell cell = frame.cell;
+        if (cell.state == null || frame.body != cell.body || cell.saver == frame.strand) {
+            return; // under construction, deleted, or called back from its own save
+        }
+        save(frame.strand, cell, body -> {
+            long others = unreleased(frame);
+            if (others == 0) {
+                return site.app.save(body);
+            }
+            return site.app.saveFields(body, Objects.requireNonNull(cell.state), ownFields(frame, others));
+        });
+        frame.markSaved();
+    }
+
+    /** The fields that other threads may have changed and that this frame must not save. */
+    private long unreleased(Frame frame) {
+        Cell cell = frame.cell;
+        synchronized (site.loop) {
+            long fields = site.fence.stained(cell);
+            return cell.holder == null || cell.holder == frame.strand ? fields : fields | cell.touchedBy(cell.holder);
+        }
+    }
+
+    /** Of the fields that both sides reached, the frame owns those that changed during its call. */
+    private long ownFields(Frame frame, long others) {
+        long own = frame.written | (frame.touched() & ~others);
+        long both = frame.reached & others & ~own;
+        byte[] before = frame.before;
+        if (before == null) {
+            return both == 0 ? own : own | (both & site.app.concurrentFields(frame.body()));
+        }
+        for (; both != 0; both &= both - 1) {
+            long field = Long.lowestOneBit(both);
+            if (!Arrays.equals(site.app.saveFields(frame.body(), before, field), before)) {
+                own |= field;
+            }
+        }
+        return own;
+    }
+
+    /** The first save, after the constructor. */
+    void create(Strand strand, Cell cell) {
+        save(strand, cell, body -> site.app.save(body));
+        awaitSaved(strand, cell);
+    }
+
+    boolean delete(Strand strand, Cell cell) {
+        boolean existed = cell.state != null;
+        if (existed) {
+            write(strand, cell, null);
+        }
+        synchronized (site.loop) {
+            cell.body = null;
+            cell.heldTouched = 0;
+            cell.mustStay = false;
+        }
+        awaitSaved(strand, cell);
+        return existed;
+    }
+
+    void awaitSaved(Strand strand, Cell cell) {
+        site.ledger.await(strand, cell.shard, cell.stamp);
+    }
+
+    /** If the state cannot be saved, the strand's changes are undone and the error goes on. */
+    private void save(Strand strand, Cell cell, Function<Object, byte[]> encoder) {
+        strand.await(() -> Snapshots.claim(strand, cell));
+        try {
+            Object body = Objects.requireNonNull(cell.body);
+            byte[] state;
+            try {
+                state = Snapshots.frozen(strand, cell, () -> encoder.apply(body));
+            } catch (RuntimeException | Error e) {
+                strand.checkAlive();
+                restore(strand, cell, strand, cell.touchedBy(strand));
+                throw e;
+            }
+            cell.frozenBy = null;
+            if (!Arrays.equals(state, cell.state)) {
+                write(strand, cell, state);
+            }
+        } finally {
+            synchronized (site.loop) {
+                Snapshots.unclaim(cell);
+            }
+        }
+    }
+
+    private void write(Strand strand, Cell cell, byte @Nullable [] state) {
+        strand.await(new BooleanSupplier() {
+            private final long deadline = site.loop.nanoTime() + Limits.PATIENCE_NANOS;
+            private Loans.@Nullable Request request;
+
+            @Override
+            public boolean getAsBoolean() {
+                long stamp = 0;
+                if (request != null) {
+                    stamp = request.stamp;
+                } else if (cell.borrowed) {
+                    request = site.loans.write(strand, cell, state);
+                } else if (site.serves(cell.shard) && !site.shards().congested(cell.shard)) {
+                    stamp = site.shards().write(cell.shard, cell.ref, state);
+                }
+                if (stamp != 0) {
+                    cell.state = state;
+                    site.cells.written(cell, stamp);
+                    return true;
+                }
+                if (site.loop.nanoTime() - deadline > 0) {
+                    site.fence.kill(strand, cell.ref + " cannot be saved: too few of its copies take writes");
+                    strand.checkAlive();
+                }
+                congested = true;
+                site.stall(strand);
+                return false;
+            }
+        });
+    }
+
+    void wakeCongested() {
+        if (congested) {
+            congested = false;
+            site.wakeStalled();
+        }
+    }
+
+    /** Undoes a fenced thread's writes. Runs on a thread of the runtime's own. */
+    void rollBack(Strand janitor, Cell cell, long fields) {
+        janitor.await(() -> Snapshots.claim(janitor, cell));
+        try {
+            restore(janitor, cell, janitor, fields);
+        } finally {
+            synchronized (site.loop) {
+                Snapshots.unclaim(cell);
+            }
+        }
+    }
+
+    /**
+     * Puts back the last saved state, but for what living threads are writing. A thread that may still refer to a
+     * discarded part of the state must not carry on against it, and fails.
+     */
+    private void restore(Strand saver, Cell cell, Strand culprit, long fields) {
+        Object body = cell.body;
+        byte[] state = cell.state;
+        if (body == null || state == null) {
+            return;
+        }
+        long replaced;
+        try {
+            replaced = Snapshots.frozen(
+                    saver, cell, () -> site.app.restore(body, state, ~fields | keptFor(cell, culprit)));
+        } catch (RuntimeException | Error e) {
+            synchronized (site.loop) {
+                site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
+            }
+            return;
+        }
+        synchronized (site.loop) {
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (frame.strand != culprit && (frame.touched() & replaced) != 0) {
+                    site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
+                }
+            }
+        }
+    }
+
+    private long keptFor(Cell cell, Strand culprit) {
+        long kept = 0;
+        synchronized (site.loop) {
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (frame.strand != culprit && frame.strand.death == null) {
+                    kept |= frame.written | (frame.strand == cell.holder ? frame.reached : 0);
+                }
+            }
+            return cell.holder == null || cell.holder == culprit ? kept : kept | cell.heldTouched;
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.weft.thread;
+
+import dev.weft.link.Links;
+import dev.weft.loop.Attention;
+import dev.weft.loop.Loop;
+import dev.weft.membership.Membership;
+import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
+import dev.weft.replication.Shards;
+import dev.weft.thread.Message.AskSaved;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Dead;
+import dev.weft.thread.Message.Interrupt;
+import dev.weft.thread.Message.Join;
+import dev.weft.thread.Message.Joined;
+import dev.weft.thread.Message.LoanWrite;
+import dev.weft.thread.Message.LoanWritten;
+import dev.weft.thread.Message.Raised;
+import dev.weft.thread.Message.Return;
+import dev.weft.thread.Message.Stopped;
+import dev.weft.thread.Message.TellSaved;
+import dev.weft.thread.Message.Unjoin;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation's threads and objects, and the parts that act on them. An expelled member starts a new site; the old
+ * one's threads unwind against the old one, which says nothing more to anyone.
+ */
+final class Site {
+    final ThreadRuntime runtime;
+    final Loop loop;
+    final Links links;
+    final Membership membership;
+    final Application app;
+    final long self;
+
+    /** In order of arrival, so that the simulation replays. */
+    final Map<ThreadId, Strand> strands = new LinkedHashMap<>();
+
+    final Calls calls = new Calls(this);
+    final Operations operations = new Operations(this);
+    final Monitors monitors = new Monitors(this);
+    final Saves saves = new Saves(this);
+    final Interrupts interrupts = new Interrupts(this);
+    final Fence fence = new Fence(this);
+    final Origin origin = new Origin(this);
+    final Joins joins = new Joins(this);
+    final Cells cells;
+    final Loans loans;
+    final Ledger ledger;
+
+    private final @Nullable Shards shards;
+    private Set<Strand> stalled = new LinkedHashSet<>();
+    private @Nullable String expelled;
+
+    /** Whether this site has raised {@link Attention} for want of a lease. */
+    private boolean lapsed;
+
+    Site(ThreadRuntime runtime, Loop loop, Links links, Membership membership, @Nullable Shards shards) {
+        this.runtime = runtime;
+        this.loop = loop;
+        this.links = links;
+        this.membership = membership;
+        this.shards = shards;
+        this.app = runtime.application();
+        this.self = membership.self();
+        this.cells = new Cells(this);
+        this.loans = new Loans(this);
+        this.ledger = new Ledger(this);
+        loop.schedule(Limits.TICK_NANOS, this::tick);
+        fence.viewChanged(view());
+    }
+
+    View view() {
+        return membership.view();
+    }
+
+    boolean serves(int shard) {
+        return shards != null && expelled == null && shards.serves(shard);
+    }
+
+    Shards shards() {
+        return Objects.requireNonNull(shards);
+    }
+
+    boolean isGone(long member) {
+        return view().member(member) == null;
+    }
+
+    String nameOf(long member) {
+        View.Member found = view().member(member);
+        return found == null ? view().describeGone(member) : found.name();
+    }
+
+    @Nullable
+    String expelled() {
+        return expelled;
+    }
+
+    void send(long to, Message message) {
+        send(to, Links.Lane.THREADS, message);
+    }
+
+    void send(long to, Links.Lane lane, Message message) {
+        if (expelled == null) {
+            links.send(to, lane, message);
+        }
+    }
+
+    void expect(long peer, int change) {
+        if (expelled == null) {
+            links.expect(peer, change);
+        }
+    }
+
+    void receive(long from, Message message, boolean broadcast) {
+        switch (message) {
+            case Call call -> calls.called(from, call);
+            case Return returned -> calls.returned(from, returned);
+            case AskSaved ask -> ledger.asked(from, ask);
+            case TellSaved tell -> ledger.told(tell);
+            case Interrupt interrupt -> interrupts.receive(interrupt, broadcast);
+            case Raised raised -> interrupts.acknowledged(raised.number());
+            case Dead dead -> fence.told(from, dead);
+            case Stopped stopped -> fence.confirmed(from, stopped);
+            case Join join -> origin.join(from, join);
+            case Unjoin unjoin -> origin.unjoin(from, unjoin);
+            case Joined joined -> joins.answered(joined);
+            case LoanWrite write -> loans.written(from, write);
+            case LoanWritten written -> loans.answered(written);
+        }
+    }
+
+    /** A Java thread for the strand, not yet started. */
+    Thread newThread(Strand strand, Runnable body) {
+        Thread thread = runtime.newThread(strand, body);
+        strand.thread = thread;
+        return thread;
+    }
+
+    /** Has the strand woken at the next change of view, service or lease, and at the next tick. */
+    void stall(Strand strand) {
+        stalled.add(strand);
+    }
+
+    void wakeStalled() {
+        if (!stalled.isEmpty()) {
+            Set<Strand> woken = stalled;
+            stalled = new LinkedHashSet<>();
+            woken.forEach(Strand::wake);
+        }
+    }
+
+    void viewChanged(View before, View now) {
+        cells.viewChanged(before.shards(), now.shards());
+        fence.viewChanged(now);
+        loans.viewChanged();
+        ledger.viewChanged();
+        interrupts.viewChanged();
+        joins.viewChanged();
+        wakeStalled();
+    }
+
+    void expel(String reason) {
+        expelled = reason;
+        setLapsed(false);
+        fence.expelled(reason);
+        interrupts.expelled(reason);
+        joins.expelled(reason);
+        wakeStalled();
+    }
+
+    private void tick() {
+        if (expelled != null) {
+            return;
+        }
+        setLapsed(!membership.leased());
+        calls.tick();
+        ledger.tick();
+        loans.retry();
+        origin.tick();
+        wakeStalled();
+        loop.schedule(Limits.TICK_NANOS, this::tick);
+    }
+
+    private void setLapsed(boolean now) {
+        if (now && !lapsed) {
+            Attention.raise();
+        } else if (lapsed && !now) {
+            Attention.lower();
+        }
+        lapsed = now;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.weft.thread;
+
+import dev.weft.loop.Attention;
+import dev.weft.loop.Loop;
+import java.util.ConcurrentModificationException;
+import java.util.function.Supplier;
+
+/** Reads and restores an object's whole state while no other thread runs in it. */
+final class Snapshots {
+    /** How long to wait for a thread that is in library code, which has no polls. */
+    private static final long FREEZE_NANOS = 50 * Limits.MILLI;
+
+    private static final int TRIES = 3;
+
+    private Snapshots() {}
+
+    /** A step: done once the strand is the cell's saver. */
+    static boolean claim(Strand strand, Cell cell) {
+        if (cell.saver != null) {
+            return cell.sleep(strand);
+        }
+        cell.saver = strand;
+        cell.frozenBy = strand;
+        return true;
+    }
+
+    static void unclaim(Cell cell) {
+        cell.saver = null;
+        cell.frozenBy = null;
+        cell.wakeSleepers();
+    }
+
+    /** Runs the work, for the saver, once every other thread in the object is off its carrier. */
+    static <T> T frozen(Strand strand, Cell cell, Supplier<T> work) {
+        // Read without the lock: a strand that turns active after the claim keeps out by itself.
+        if (cell.active <= (strand.activeIn == cell ? 1 : 0)) {
+            return work.get();
+        }
+        Loop loop = strand.site.loop;
+        long deadline = loop.nanoTime() + FREEZE_NANOS;
+        Attention.raise();
+        try {
+            while (anotherIsMounted(strand, cell) && loop.nanoTime() - deadline < 0) {
+                Thread.yield();
+            }
+            for (int tries = 1; ; tries++) {
+                try {
+                    return work.get();
+                } catch (ConcurrentModificationException e) {
+                    if (tries == TRIES) {
+                        throw e;
+                    }
+                    Thread.yield(); // a thread that is not on our scheduler stops only at its next poll
+                }
+            }
+        } finally {
+            Attention.lower();
+        }
+    }
+
+    private static boolean anotherIsMounted(Strand strand, Cell cell) {
+        synchronized (strand.site.loop) {
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (frame.strand != strand && frame.strand.activeIn == cell && frame.strand.mounted) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,342 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One logical thread's presence on one member: its frames, its holds, and the one Java thread that runs them all, so
+ * that a callback runs on top of the call that led to it. Fields are guarded by the loop lock unless they say otherwise.
+ */
+final class Strand implements Loop.Gate {
+    /** A call to another member that has not returned. */
+    static final class Outcall {
+        final long target;
+        final @Nullable Outcall outer;
+
+        /** The footprint's size when the call left. */
+        final int footprint;
+
+        @Nullable
+        Reply reply;
+
+        Outcall(long target, @Nullable Outcall outer, int footprint) {
+            this.target = target;
+            this.outer = outer;
+            this.footprint = footprint;
+        }
+    }
+
+    final Site site;
+    final ThreadId id;
+
+    /** Set at the origin only. */
+    @Nullable
+    Life life;
+
+    /** Null while the strand only holds monitors for a block that runs elsewhere. */
+    @Nullable
+    Thread thread;
+
+    /** Whether control is on this member. Only the member that has the head raises an interrupt. */
+    boolean head;
+
+    Footprint footprint;
+
+    @Nullable
+    Outcall outcall;
+
+    /** A call that has arrived and that the Java thread has not yet taken up, and who made it. */
+    Message.@Nullable Call incoming;
+
+    long caller;
+
+    /** Written by the strand's own thread, under the lock. */
+    @Nullable
+    Frame frame;
+
+    /** Calls that the head is inside, on all members. Own thread only. */
+    int depth;
+
+    /** Runtime calls since the thread last parked. Own thread only. */
+    int steps;
+
+    /** The cell whose monitor the strand queues for or waits on. */
+    @Nullable
+    Cell awaited;
+
+    /** A notify chose this strand, and it has not yet regained the monitor. */
+    boolean notified;
+
+    /** The newest monitor held here; the others follow through {@link Cell#heldBelow}. */
+    @Nullable
+    Cell held;
+
+    /** Cells to roll back once the strand is fenced, besides those that it holds. */
+    @Nullable
+    List<Cell.Stain> stains;
+
+    /** Application locks held here; see {@link Threads#pin}. */
+    int pins;
+
+    /** The cells that those locks may be in. Each counts as a use. */
+    @Nullable
+    Set<Cell> pinned;
+
+    boolean watchesOrigin;
+    long[] raised = Baggage.NONE;
+    long[] anchors = Baggage.NONE;
+    boolean overloaded;
+
+    /** Interrupts that came by while the head was elsewhere. */
+    @Nullable
+    List<Message.Interrupt> pending;
+
+    volatile @Nullable Death death;
+
+    /** The cell whose code the strand may be running: that of its innermost frame, unless it is blocked. */
+    volatile @Nullable Cell activeIn;
+
+    volatile boolean mounted;
+    private boolean blocked;
+
+    /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
+    private boolean interrupted;
+
+    Strand(Site site, ThreadId id, Footprint footprint) {
+        this.site = site;
+        this.id = id;
+        this.footprint = footprint;
+    }
+
+    /**
+     * Runs the step under the lock, while the lease runs, until it gives true; parks between tries. Whoever changes what
+     * the step looks at calls {@link #wake}. Interrupts do not end the wait, and are not lost.
+     *
+     * @throws ThreadFailedError if the thread is dead
+     */
+    void await(BooleanSupplier step) {
+        block(() -> {
+            checkAlive();
+            if (site.membership.leased()) {
+                return step.getAsBoolean();
+            }
+            site.stall(this);
+            return false;
+        });
+    }
+
+    /** As {@link #await}, whether or not the thread is alive and the lease runs. */
+    void block(BooleanSupplier step) {
+        while (!tryStep(step)) {
+            steps = 0;
+            LockSupport.park(this);
+        }
+        while (mustKeepOut()) {
+            Thread.yield();
+        }
+    }
+
+    private boolean tryStep(BooleanSupplier step) {
+        synchronized (site.loop) {
+            boolean done = true;
+            try {
+                if (blocked) {
+                    collectInterrupt();
+                }
+                done = step.getAsBoolean();
+                return done;
+            } finally {
+                blocked = !done;
+                updateActivity();
+                if (done && interrupted) {
+                    interrupted = false;
+                    Thread.currentThread().interrupt();
+                }
+            }
+        }
+    }
+
+    /** A flag that appears while the head is elsewhere was set by {@code Thread.interrupt()}, and must follow it. */
+    private void collectInterrupt() {
+        if (Thread.interrupted()) {
+            if (head || death != null) {
+                interrupted = true;
+            } else {
+                site.interrupts.send(id);
+            }
+        }
+    }
+
+    boolean isInterrupted() {
+        return interrupted || Thread.currentThread().isInterrupted();
+    }
+
+    boolean clearInterrupt() {
+        boolean was = Thread.interrupted() || interrupted;
+        interrupted = false;
+        return was;
+    }
+
+    void wake() {
+        if (blocked) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    boolean isBlocked() {
+        return blocked;
+    }
+
+    /** Waits that long, whatever interrupts come. */
+    void pause(long nanos) {
+        long until = site.loop.nanoTime() + nanos;
+        await(() -> wakeAt(until));
+    }
+
+    /** A step that gives true from that time on. */
+    boolean wakeAt(long untilNanos) {
+        long left = untilNanos - site.loop.nanoTime();
+        if (left > 0) {
+            site.loop.schedule(left, this::wake);
+        }
+        return left <= 0;
+    }
+
+    /** The head leaves this member. */
+    Baggage depart() {
+        head = false;
+        if (pins > 0 || anchors.length > 0) {
+            LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
+            anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
+        }
+        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), raised, anchors);
+    }
+
+    /** The head arrives on this member, which has a Java thread for it. */
+    void arrive(Baggage baggage) {
+        head = true;
+        raised = baggage.raised();
+        anchors = baggage.anchors();
+        overloaded = baggage.overloaded();
+        if (baggage.interrupted()) {
+            raise();
+        }
+        site.interrupts.arrived(this);
+        wake();
+    }
+
+    /** The strand leaves a frame while it holds an application lock, which may be in that cell. */
+    void pinTo(Cell cell) {
+        if (pinned == null) {
+            pinned = new LinkedHashSet<>();
+        }
+        if (pinned.add(cell)) {
+            site.cells.use(cell);
+        }
+    }
+
+    /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
+    void unpinAll() {
+        Set<Cell> cells = pinned;
+        pinned = null;
+        for (Cell cell : cells == null ? Set.<Cell>of() : cells) {
+            if (pins > 0) {
+                site.cells.discard(cell, "thread " + id + " ended holding a lock inside " + cell.ref);
+            }
+            site.cells.leave(cell);
+        }
+        pins = 0;
+    }
+
+    void raise() {
+        Thread running = Objects.requireNonNull(thread);
+        running.interrupt();
+        site.loop.hurry(running);
+    }
+
+    void setFrame(@Nullable Frame top) {
+        if (frame != null) {
+            frame.running = null;
+        }
+        frame = top;
+        if (top != null) {
+            top.running = thread;
+        }
+        updateActivity();
+    }
+
+    private void updateActivity() {
+        Cell before = activeIn;
+        Cell now = blocked || frame == null ? null : frame.cell;
+        if (before != now) {
+            if (before != null) {
+                before.active--;
+            }
+            if (now != null) {
+                now.active++;
+            }
+            activeIn = now;
+        }
+    }
+
+    /** Whether another thread is reading or restoring the whole state of the object that this one runs in. */
+    boolean mustKeepOut() {
+        Cell cell = activeIn;
+        Strand freezer = cell == null ? null : cell.frozenBy;
+        return freezer != null && freezer != this;
+    }
+
+    @Override
+    public boolean tryMount() {
+        // Publish, then look: the freezer does the same in the other order, so one of the two sees the other.
+        mounted = true;
+        if (mustKeepOut()) {
+            mounted = false;
+            return false;
+        }
+        return true;
+    }
+
+    @Override
+    public void unmounted() {
+        mounted = false;
+    }
+
+    /** Whether this member may still run code of the thread that is inside a shared call or monitor. */
+    boolean isInside() {
+        return life == null ? thread != null : frame != null || outcall != null || footprint.size() > 0;
+    }
+
+    void checkAlive() {
+        Death dead = death;
+        if (dead != null) {
+            throw failure(dead);
+        }
+    }
+
+    /** For the strand's own thread to throw. */
+    ThreadFailedError failure(Death dead) {
+        synchronized (site.loop) {
+            dead.thrown = true;
+            if (dead.kicked) {
+                dead.kicked = false;
+                clearInterrupt();
+            }
+        }
+        return new ThreadFailedError(describe(dead));
+    }
+
+    String describe(Death dead) {
+        return "thread " + id + " failed: " + dead.reason;
+    }
+}

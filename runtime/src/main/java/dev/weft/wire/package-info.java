@@ -1,0 +1,2 @@
+/** Numbers and strings as bytes, for messages, records and values alike. */
+package dev.weft.wire;

@@ -66,7 +66,7 @@ final class Compactor {
 
     private @Nullable Snapshot maybeBegin() {
         long floor = contents.floor(log.appended());
-        long allowed = contents.imageBytes() * 5 / 2 + 3 * log.segments.segmentSize();
+        long allowed = contents.imageBytes() * 7 / 4 + 3 * log.segments.segmentSize();
         if (log.segments.closedBytesAfter(floor) <= allowed) {
             return null;
         }

@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.List;
 
@@ -10,7 +11,14 @@ import java.util.List;
 public interface Disk {
     List<String> list() throws IOException;
 
-    byte[] read(String name) throws IOException;
+    /** Appends the whole file to the buffer. */
+    void read(String name, Out into) throws IOException;
+
+    default byte[] read(String name) throws IOException {
+        Out bytes = new Out();
+        read(name, bytes);
+        return bytes.toBytes();
+    }
 
     /** Opens the file for writing, and makes it if there is none. */
     File open(String name) throws IOException;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weft.wire.Out;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.List;
 
 /** A real folder, locked against other processes until it is closed. */
@@ -50,17 +50,12 @@ final class FolderDisk implements Disk, Closeable {
     }
 
     @Override
-    public byte[] read(String name) throws IOException {
+    public void read(String name, Out into) throws IOException {
         try (FileChannel file = FileChannel.open(folder.resolve(name), READ)) {
-            byte[] bytes = new byte[Math.toIntExact(file.size())];
-            for (int done = 0; done < bytes.length; ) {
-                int read = file.read(ByteBuffer.wrap(bytes, done, Math.min(MAX_TRANSFER, bytes.length - done)));
-                if (read < 0) {
-                    return Arrays.copyOf(bytes, done);
-                }
-                done += read;
+            into.reserve(Math.toIntExact(file.size() + MAX_TRANSFER));
+            for (int read = 0; read >= 0; read = file.read(ByteBuffer.wrap(into.array(), into.size(), MAX_TRANSFER))) {
+                into.truncate(into.size() + read);
             }
-            return bytes;
         }
     }
 

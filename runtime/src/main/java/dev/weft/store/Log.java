@@ -84,7 +84,7 @@ final class Log {
         this.writer = writer;
         this.sizes = sizes;
         this.owner = recovered.identity.mark();
-        this.contents = recovered.contents();
+        this.contents = recovered.contents;
         this.onDurable = onDurable;
         this.appended = recovered.end;
         this.durable = recovered.end;

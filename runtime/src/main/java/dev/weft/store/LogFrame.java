@@ -42,7 +42,8 @@ record LogFrame(long segment, int format, int owner, long start, long floor, int
     }
 
     /** The whole, undamaged frame of that segment at the offset, or null if there is none. */
-    static @Nullable LogFrame maybeRead(byte[] file, int offset, long segment) {
+    static @Nullable LogFrame maybeRead(Out read, int offset, long segment) {
+        byte[] file = read.array();
         if (Bytes.i64(file, offset) != segment
                 || Bytes.i32(file, offset + HEADER - 4) != Bytes.checksum(file, offset, HEADER - 4)) {
             return null;
@@ -50,7 +51,7 @@ record LogFrame(long segment, int format, int owner, long start, long floor, int
         In in = new In(file, offset, HEADER);
         LogFrame frame = new LogFrame(in.i64(), in.i32(), in.i32(), in.i64(), in.i64(), in.i32(), in.i32());
         boolean whole = frame.length >= 0
-                && frame.length <= file.length - offset - HEADER
+                && frame.length <= read.size() - offset - HEADER
                 && frame.checksum == Bytes.checksum(file, offset + HEADER, frame.length);
         return whole ? frame : null;
     }

@@ -41,7 +41,7 @@ public final class LogStore implements Store, Closeable {
         this.loop = loop;
         this.writer = new Background(loop, writer);
         this.janitor = new Background(loop, janitor);
-        this.contents = recovered.contents();
+        this.contents = recovered.contents;
         this.damage = recovered.damage;
         this.log = new Log(loop, disk, this.writer, this.janitor, sizes, recovered, this::committed);
         this.compactor = new Compactor(loop, log, contents, sizes.chunk());

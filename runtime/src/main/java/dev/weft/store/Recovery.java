@@ -1,7 +1,9 @@
 package dev.weft.store;
 
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +18,10 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+    private static final int PARALLEL_BYTES = 1 << 20;
+
     final Identity identity;
+    final Contents contents = new Contents();
 
     /** The files that have frames, oldest first. */
     final List<Segment> segments = new ArrayList<>();
@@ -29,13 +34,14 @@ final class Recovery {
     Store.@Nullable Damage damage;
 
     private final Disk disk;
-    private final Replay replay = new Replay();
+    private final List<Replay> replays = Replay.lanes();
     private final List<Segment> frameless = new ArrayList<>();
     private long start = -1;
     private long floor;
     private boolean broken;
     private int lastChecksum;
-    private Slice lastFrame = Slice.of(Bytes.NONE);
+    private byte[] lastFrame = Bytes.NONE;
+    private int lastOffset;
 
     private Recovery(Disk disk, Identity identity) {
         this.disk = disk;
@@ -69,29 +75,36 @@ final class Recovery {
         return found;
     }
 
-    Contents contents() {
-        return replay.contents;
-    }
-
     private void read() throws IOException {
+        Out file = new Out();
         for (long number : Segment.list(disk)) {
-            byte[] file = disk.read(Segment.name(number));
-            Segment segment = new Segment(number, file.length);
-            for (int offset = 0; offset <= file.length - LogFrame.HEADER; ) {
+            file.truncate(0);
+            disk.read(Segment.name(number), file);
+            Segment segment = new Segment(number, file.size());
+            List<Replay.Batch> batches = new ArrayList<>();
+            int last = 0;
+            for (int offset = 0; offset <= file.size() - LogFrame.HEADER; ) {
                 LogFrame frame = LogFrame.maybeRead(file, offset, number);
                 if (frame == null) {
                     offset += LogFrame.ALIGNMENT;
                 } else {
-                    lastFrame = new Slice(file, offset, LogFrame.HEADER + frame.length());
-                    take(frame, new Slice(file, offset + LogFrame.HEADER, frame.length()));
-                    offset += LogFrame.span(lastFrame.length());
+                    take(frame, new Slice(file.array(), offset + LogFrame.HEADER, frame.length()), batches);
+                    last = offset;
+                    offset += LogFrame.span(LogFrame.HEADER + frame.length());
+                    segment.offset = offset;
                     segment.end = end;
                 }
             }
+            if (segment.end > 0) {
+                lastOffset = last;
+                lastFrame = Arrays.copyOfRange(file.array(), last, (int) Math.min(segment.offset, file.size()));
+            }
+            (file.size() > PARALLEL_BYTES ? replays.parallelStream() : replays.stream())
+                    .forEach(replay -> batches.forEach(replay::apply));
             (segment.end > 0 ? segments : frameless).add(segment);
             nextSegment = number + 1;
         }
-        Store.Damage behind = replay.finish();
+        Store.Damage behind = Replay.finish(replays, contents);
         if (broken
                 || start > floor
                 || !behind.shortened().isEmpty()
@@ -100,23 +113,23 @@ final class Recovery {
         }
     }
 
-    private void take(LogFrame frame, Slice records) throws IOException {
+    private void take(LogFrame frame, Slice records, List<Replay.Batch> batches) throws IOException {
         if (frame.format() != Identity.FORMAT) {
             throw Identity.tooNew(disk, Integer.toString(frame.format()));
         }
         if (frame.owner() != identity.mark()) {
             throw identity.foreign(disk, "another node or cluster");
         }
-        if (start < 0) {
-            start = frame.start();
-        } else if (frame.start() < end && frame.start() + frame.length() == end && frame.checksum() == lastChecksum) {
+        if (frame.start() + frame.length() == end && frame.checksum() == lastChecksum) {
             // Written again after a failure that it survived.
             return;
-        } else if (frame.start() != end) {
-            broken = true;
-            replay.gap();
         }
-        replay.records(records, frame.start());
+        boolean gap = start >= 0 && frame.start() != end;
+        broken |= gap;
+        if (start < 0) {
+            start = frame.start();
+        }
+        batches.add(new Replay.Batch(records, frame.start(), gap));
         end = frame.start() + frame.length();
         floor = frame.floor();
         lastChecksum = frame.checksum();
@@ -126,11 +139,11 @@ final class Recovery {
     private void settle() throws IOException {
         if (!segments.isEmpty()) {
             try (Disk.File file = disk.open(segments.getLast().name())) {
-                file.write(lastFrame.offset(), lastFrame.array(), lastFrame.offset(), lastFrame.length());
+                file.write(lastOffset, lastFrame, 0, lastFrame.length);
                 file.sync();
             }
         }
-        lastFrame = Slice.of(Bytes.NONE);
+        lastFrame = Bytes.NONE;
         for (Segment segment : frameless) {
             if (segments.isEmpty() || segment.number > segments.getLast().number) {
                 disk.delete(segment.name());

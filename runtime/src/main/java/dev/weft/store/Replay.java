@@ -1,8 +1,11 @@
 package dev.weft.store;
 
 import dev.weft.wire.In;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,11 +15,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Where records are missing, every copy is <em>frozen</em>: it stays as it was, which is a prefix of its history,
  * unless the log goes on to replace it whole.
+ *
+ * <p>Replay waits mostly for memory, so the shards are split among a few lanes that can run side by side.
  */
 final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
 
-    final Contents contents = new Contents();
+    private static final int LANES = 4;
+
+    private final int lane;
+    private final Contents contents = new Contents();
 
     /** Shards that take no changes: frozen, or with no copy so far. */
     private final TreeSet<Integer> behind = new TreeSet<>();
@@ -26,13 +34,33 @@ final class Replay {
 
     private final Int2ObjectOpenHashMap<Image> snapshots = new Int2ObjectOpenHashMap<>();
 
-    void records(Slice frame, long start) {
+    /** One frame's records, the position of the first, and whether any are missing before them. */
+    record Batch(Slice records, long start, boolean afterGap) {}
+
+    private Replay(int lane) {
+        this.lane = lane;
+    }
+
+    static List<Replay> lanes() {
+        return IntStream.range(0, LANES).mapToObj(Replay::new).toList();
+    }
+
+    void apply(Batch batch) {
+        if (batch.afterGap) {
+            contents.copies.keySet().forEach(this::freeze);
+            snapshots.clear();
+            contents.staged.clear();
+        }
+        Slice frame = batch.records;
         for (In in = frame.in(); in.remaining() > 0; ) {
-            long position = start + in.position() - frame.offset();
+            long position = batch.start + in.position() - frame.offset();
             RecordType type = RecordType.read(in);
             int shard = in.count();
             long stamp = in.varint();
             Slice body = Slice.read(in);
+            if (Math.floorMod(HashCommon.mix(shard), LANES) != lane) {
+                continue;
+            }
             try {
                 apply(type, shard, stamp, body, position);
             } catch (IllegalArgumentException | IllegalStateException e) {
@@ -43,17 +71,17 @@ final class Replay {
         }
     }
 
-    void gap() {
-        contents.copies.keySet().forEach(this::freeze);
-        snapshots.clear();
-        contents.staged.clear();
-    }
-
-    /** Ends the replay, and says which shards it left behind. */
-    Store.Damage finish() {
-        contents.staged.clear();
-        snapshots.clear();
-        following.clear();
+    /** Gathers the lanes' results, and says which shards they left behind. */
+    static Store.Damage finish(List<Replay> lanes, Contents contents) {
+        TreeSet<Integer> behind = new TreeSet<>();
+        for (Replay replay : lanes) {
+            behind.addAll(replay.behind);
+            contents.copies.putAll(replay.contents.copies);
+            if (replay.contents.metaBase < contents.metaBase) {
+                contents.meta = replay.contents.meta;
+                contents.metaBase = replay.contents.metaBase;
+            }
+        }
         return new Store.Damage(
                 behind.stream().filter(contents.copies::containsKey).toList(),
                 behind.stream()

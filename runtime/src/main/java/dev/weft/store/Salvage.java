@@ -40,8 +40,8 @@ final class Salvage {
     }
 
     private void writeContents() throws IOException {
-        RecordType.NODE_META.write(frame, 0, 0, Slice.of(found.contents().meta));
-        for (var entry : found.contents().copies.entrySet()) {
+        RecordType.NODE_META.write(frame, 0, 0, Slice.of(found.contents.meta));
+        for (var entry : found.contents.copies.entrySet()) {
             int shard = entry.getKey();
             RecordType.SNAPSHOT.write(frame, shard, 0, Slice.of(Bytes.NONE));
             TableScan scan = entry.getValue().scan();

@@ -80,11 +80,11 @@ final class Segments {
         closed.add(segment);
     }
 
-    /** The size of the closed files that hold anything after the position. */
+    /** The bytes in the closed files that hold anything after the position. Each counts as at least half full. */
     long closedBytesAfter(long position) {
         long bytes = 0;
         for (Segment segment : closed) {
-            bytes += segment.end > position ? segment.size : 0;
+            bytes += segment.end > position ? Math.max(segment.offset, segment.size / 2) : 0;
         }
         return bytes;
     }

@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -76,8 +77,9 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public byte[] read(String name) throws IOException {
-        return existing(name).cached.clone();
+    public void read(String name, Out into) throws IOException {
+        byte[] bytes = existing(name).cached;
+        into.raw(bytes, 0, bytes.length);
     }
 
     @Override

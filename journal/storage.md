@@ -1,0 +1,32 @@
+# One log that holds its own snapshots
+
+**Problem.** A node has up to millions of small values in a few dozen shard copies. A save may cost a few microseconds of CPU,
+disk use and restart time must be bounded, and a copy must be sent to a peer while it is written to.
+
+**Choice.** Tables are read in hash order, so a receiver knows from a key's hash whether it has the key yet. It applies the
+changes for the part that it has, and drops the others. That needs no copy-on-write and no history. Compaction is the same scan
+appended to the log, so there are no snapshot files, and one recovery path. Separate snapshot files were not built.
+
+**The commit.** CPU of the writing thread for each commit, in three rounds of 2,000, on ext4 in a busy 32-vCPU virtual machine:
+
+| | 1 KB | 16 KB |
+| --- | --- | --- |
+| zero-filled file, write and `fdatasync` | 67 to 79 µs | 56 to 88 µs |
+| zero-filled file, `O_DIRECT` and `O_DSYNC` | 59 to 67 µs | 58 to 87 µs |
+| growing file, write and `fdatasync` | 100 to 103 µs | 149 to 182 µs |
+
+Direct writes saved about a seventh on small commits and nothing on large ones, and not every file system allows them. So
+`fdatasync` stays. The cost is for each commit, hardly for each byte, so a busy node spaces its commits a millisecond apart.
+
+**Restart.** 750,000 values of 200 bytes, changed at random, on the same machine:
+
+| | restart |
+| --- | --- |
+| log up to 2.5 times the live data, one thread, a new array for each file | 4.1 to 6.9 s |
+| 1.75 times, four lanes of shards, one buffer | 1.3 to 2.2 s |
+
+The first guess was 150 ns for replaying a change. It was about 1 µs, two thirds of it in the lookup's cache misses. The tables took
+230 MB of heap. A read, delta, apply and append took 1.2 to 2.3 µs, and logged 62 bytes, 32 or so of them the key.
+
+**What the tests found.** A crash while damaged files were being set aside could leave the rest looking like a healthy old part
+of the log, which compaction then recycled. The salvaged log now starts one position late, so any file left behind is damage again.

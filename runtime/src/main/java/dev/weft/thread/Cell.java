@@ -25,7 +25,7 @@ final class Cell {
     /** The shard has moved on, and saves go through its new primary; see {@link Loans}. */
     boolean borrowed;
 
-    /** The cell has left the table, and whoever still uses it is dead. */
+    /** The body is given up, and whoever still uses the cell is dead. */
     boolean discarded;
 
     /** Code in this object has reached outside it, and may have left references to the body there. */

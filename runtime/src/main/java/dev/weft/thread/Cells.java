@@ -65,16 +65,23 @@ final class Cells {
     }
 
     void leave(Cell cell) {
-        if (--cell.users > 0 || cell.discarded) {
+        if (--cell.users > 0) {
             return;
         }
-        if (cell.borrowed) {
-            drop(cell);
-            site.loans.giveBack(cell);
-        } else if (cell.body == null || cell.state == null) {
-            drop(cell);
+        if (cell.borrowed || cell.discarded || cell.body == null || cell.state == null) {
+            leaveForGood(cell);
         } else if (!cell.mustStay) {
             keepOrDrop(cell, cell.state.length);
+        }
+    }
+
+    private void leaveForGood(Cell cell) {
+        boolean keptOthersOut = cell.discarded;
+        if (drop(cell) && cell.borrowed) {
+            site.loans.giveBack(cell);
+        }
+        if (keptOthersOut) {
+            site.wakeStalled();
         }
     }
 
@@ -126,6 +133,7 @@ final class Cells {
         }
         for (Cell cell : List.copyOf(table.values())) {
             if (before.generation(cell.shard) != now.generation(cell.shard)) {
+                table.remove(cell.ref); // the barrier keeps newcomers out
                 releaseUnsaved(cell.shard);
                 discard(cell, "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off");
             }
@@ -139,18 +147,24 @@ final class Cells {
         }
     }
 
-    /** Gives up a cell that can no longer be trusted, and fails whoever is in it. */
+    /**
+     * Gives up a cell that can no longer be trusted, and fails whoever is in it. It keeps newcomers out until its last
+     * user is fenced.
+     */
     void discard(Cell cell, String reason) {
         if (!cell.discarded) {
-            drop(cell);
+            cell.discarded = true;
+            if (cell.users == 0) {
+                leaveForGood(cell);
+            }
             cell.occupants().forEach(strand -> site.fence.kill(strand, reason));
         }
     }
 
-    private void drop(Cell cell) {
+    private boolean drop(Cell cell) {
         forgetIdle(cell);
         cell.discarded = true;
-        table.remove(cell.ref, cell);
+        return table.remove(cell.ref, cell);
     }
 
     private void forgetIdle(Cell cell) {

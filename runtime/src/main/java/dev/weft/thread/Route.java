@@ -70,7 +70,7 @@ final class Route {
             }
             Cell found = site.cells.get(ref);
             if (found != null) {
-                return holder == 0 && givesWay(found) ? 0 : use(found);
+                return found.discarded || (holder == 0 && givesWay(found)) ? 0 : use(found);
             }
         }
         if (site.serves(shard)) {

@@ -172,7 +172,7 @@ final class Strand implements Loop.Gate {
             if (head || death != null) {
                 interrupted = true;
             } else {
-                site.interrupts.send(id);
+                var unused = site.interrupts.send(id); // nobody waits for it
             }
         }
     }

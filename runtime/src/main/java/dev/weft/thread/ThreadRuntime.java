@@ -262,7 +262,7 @@ public final class ThreadRuntime implements Threads {
         synchronized (loop) {
             strand.checkAlive();
             cell = here.cells.get(ref);
-            if (cell == null || cell.body != body) {
+            if (cell == null || cell.discarded || cell.body != body) {
                 throw new RefusedError("A lambda or inner object of " + ref + " ran after the object had moved or left"
                         + " the heap. Let such code call the object's methods through Weft.get instead.");
             }

@@ -257,6 +257,10 @@ final class Scheduler {
 
     private void preempt(Carrier carrier, Task task) {
         boolean othersWait = !preempted.isEmpty();
+        // A single pre-emption may only mean that the carrier lost its core for a while.
+        if (othersWait && carrier.role == Carrier.Role.LEADER) {
+            watchdog.alert();
+        }
         task.listed = true;
         preemptedByThread.put(task.thread, task);
         task.markPreempted();

@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 final class Watchdog {
     private static final long SLICE_NANOS = 1_500_000;
     private static final long CALM_TICK_NANOS = 4_000_000;
-    private static final long ALERT_TICK_NANOS = 1_000_000;
-    private static final int ALERT_TICKS = 20;
+    private static final long ALERT_TICK_NANOS = 500_000;
+    private static final int ALERT_TICKS = 12;
     private static final int QUIET_TICKS_BEFORE_SLEEP = 5;
 
     /** CPU time in which woven code would have reached a poll. */
@@ -37,6 +37,8 @@ final class Watchdog {
     private final Thread thread;
     private volatile boolean worked;
     private volatile boolean asleep;
+    private volatile boolean alerted;
+    private long tickNanos = CALM_TICK_NANOS;
     private long ticks;
     private long alertUntilTick;
     private long unjammedAt;
@@ -64,6 +66,11 @@ final class Watchdog {
         }
     }
 
+    /** A thread has had to be put off a carrier, and more may follow: look more often for a while. */
+    void alert() {
+        alerted = true;
+    }
+
     void wake() {
         LockSupport.unpark(thread);
     }
@@ -71,7 +78,13 @@ final class Watchdog {
     private void watch() {
         int quietTicks = 0;
         while (!scheduler.pool.isStopped()) {
-            LockSupport.parkNanos(++ticks < alertUntilTick ? ALERT_TICK_NANOS : CALM_TICK_NANOS);
+            LockSupport.parkNanos(tickNanos);
+            ticks++;
+            if (alerted) {
+                alerted = false;
+                alertUntilTick = ticks + ALERT_TICKS;
+            }
+            tickNanos = ticks < alertUntilTick ? ALERT_TICK_NANOS : CALM_TICK_NANOS;
             boolean busy = worked;
             worked = false;
             long now = System.nanoTime();
@@ -111,7 +124,6 @@ final class Watchdog {
             return stretch != 0;
         }
         OsThread os = Objects.requireNonNull(carrier.os);
-        boolean leads = carrier.role == Carrier.Role.LEADER;
         boolean overdue = (stretch & Carrier.OVERDUE) != 0;
         if ((stretch & Carrier.STUCK) != 0) {
             if (overdue || ticks % TICKS_PER_REMINDER == 0) {
@@ -120,13 +132,12 @@ final class Watchdog {
         } else if (overdue) {
             if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS || os.isBlocked()) {
                 scheduler.pool.relieve(carrier, stretch);
+                alert();
             }
-        } else if (leads || scheduler.hasWorkForHelpers()) {
+        } else if (carrier.role == Carrier.Role.LEADER || scheduler.hasWorkForHelpers()) {
+            tickNanos = Math.min(tickNanos, SLICE_NANOS);
             carrier.toggle(stretch, Carrier.OVERDUE);
             carrier.cpuNanosWhenOverdue = os.cpuNanos();
-        }
-        if (leads) {
-            alertUntilTick = ticks + ALERT_TICKS;
         }
         return true;
     }

@@ -24,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -205,6 +206,12 @@ public final class NettyNetwork implements Network {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNREAD_BYTES, MAX_UNREAD_BYTES));
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         connection.attach(channel);
+        if (Objects.equals(channel.localAddress(), channel.remoteAddress())) {
+            // TCP can connect a socket to itself when nothing listens, and it would keep a restarted member off its
+            // port.
+            connection.broke(REFUSED);
+            return;
+        }
         if (!isLoopback(channel.localAddress()) || !isLoopback(channel.remoteAddress())) {
             channel.pipeline().addLast(tls().newHandler(channel, dialler));
         }

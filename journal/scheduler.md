@@ -1,0 +1,49 @@
+# One carrier, and helpers only when the application needs them
+
+## Problem
+
+A hop costs a few microseconds in the runtime and far more in the kernel, so it is cheap only in a batch: one poll, one
+write for each peer, one log flush. That asks for a single thread. But application code may spin, call a native solver or
+sleep in a class initialiser, and none of that may delay a lease or an interrupt. A node with more cores must use them.
+
+## Decision
+
+- One carrier, the leader, alternates between sockets and ready threads, in batches of at most 1 ms.
+- Netty's loop runs on a virtual thread. Netty sees one owner while leadership moves between carriers, and no carrier
+  ever blocks on the loop lock.
+- A thread that uses up its slice goes to a second queue that only helper carriers serve. The kernel shares the cores
+  between leader and helpers, so there is no fairness rule to tune.
+- Helpers also take ready threads while the mean stretch is over 60 µs. Each stretch counts for at most 500 µs, so a
+  carrier that loses its core now and then does not look busy.
+- A carrier is replaced only if it is blocked, or has used 1.5 ms of CPU since it was asked to yield. The state comes
+  from `/proc`, since Java's thread states do not tell waiting for a class from waiting for a core.
+- After 40 stuck carriers the leader serves only sockets and timers. If that lasts 2 s with threads waiting, more are
+  allowed, because an initialiser may be waiting for a thread in the queue. Only then can a node pass 100 OS threads.
+
+Considered and not built: a platform thread for I/O beside the carrier (a wake-up each way for every batch), and the
+leader taking turns between both queues (a spinner's whole slice in front of every poll).
+
+## Measured
+
+A scratch benchmark on a busy shared AMD EPYC guest, JDK 25.0.3, one run each.
+
+| load | cores | result |
+| --- | --- | --- |
+| 1,000 messages in flight between two loops, a new thread for each | 4 | 0.7 µs of CPU a message, one carrier a loop |
+| 64 threads of 20 µs each, renewed as they end | 4 | one carrier |
+| the same, 200 µs each | 4 | 3.9 cores of useful work |
+| 200 spinners: start and join a new thread | 1 | median 0.11 ms, worst 5.5 ms |
+| 200 spinners: interrupt and join one | 1 | median 0.07 ms, worst 8.2 ms |
+
+## What did not work
+
+A spinner is known only once it has used a slice, so a burst of new ones holds up the ready queue: 200 took 1.1 s to
+start on one core, and 0.25 s on four. Halving the watchdog's tick during a burst changed little (1.0 s and 0.27 s).
+Sockets and timers are served between them.
+
+## Found in the JDK's source
+
+- A virtual thread inherits its maker's scheduler. Threads that application code or the JDK start are passed on to the
+  JDK's scheduler, or they would stop with the loop.
+- A yielding thread is submitted again before its carrier has returned from it. `Task` defers that, so that a gate's
+  calls never overlap.

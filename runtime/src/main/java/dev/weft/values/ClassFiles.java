@@ -1,0 +1,79 @@
+package dev.weft.values;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an application's class files, for what reflection does not tell. */
+final class ClassFiles {
+    private ClassFiles() {}
+
+    /** The class as it was compiled, before any weaving. Null if it was made at run time. */
+    static @Nullable ClassModel maybeOf(Class<?> type) {
+        try (InputStream in = type.getResourceAsStream("/" + internalName(type) + ".class")) {
+            return in == null ? null : ClassFile.of().parse(in.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static String internalName(Class<?> type) {
+        return type.getName().replace('.', '/');
+    }
+
+    /** A method's instructions and the labels between them. */
+    static List<CodeElement> code(MethodModel method) {
+        return method.code().stream()
+                .flatMap(code -> code.elementStream())
+                .filter(element -> element instanceof Instruction || element instanceof LabelTarget)
+                .toList();
+    }
+
+    static boolean isConstructor(MethodModel method) {
+        return method.methodName().equalsString(ConstantDescs.INIT_NAME);
+    }
+
+    static boolean assigns(CodeElement element, Field field) {
+        return element instanceof FieldInstruction access
+                && access.opcode() == Opcode.PUTFIELD
+                && access.name().equalsString(field.getName());
+    }
+
+    /** Whether only constructors assign the field. The weaver takes {@code final} off a shared class's fields. */
+    static boolean isEffectivelyFinal(Field field) {
+        ClassModel own = maybeOf(field.getDeclaringClass());
+        if (own == null) {
+            return Modifier.isFinal(field.getModifiers());
+        }
+        if (own.fields().stream()
+                .anyMatch(declared -> declared.fieldName().equalsString(field.getName())
+                        && Modifier.isFinal(declared.flags().flagsMask()))) {
+            return true;
+        }
+        return Modifier.isPrivate(field.getModifiers())
+                && Arrays.stream(field.getDeclaringClass().getNestMembers()).noneMatch(mate -> mayAssign(mate, field));
+    }
+
+    private static boolean mayAssign(Class<?> type, Field field) {
+        ClassModel model = maybeOf(type);
+        return model == null
+                || model.methods().stream()
+                        .filter(method -> type != field.getDeclaringClass() || !isConstructor(method))
+                        .flatMap(method -> code(method).stream())
+                        .anyMatch(element -> assigns(element, field));
+    }
+}

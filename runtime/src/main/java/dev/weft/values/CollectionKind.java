@@ -1,0 +1,136 @@
+package dev.weft.values;
+
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JDK collection or map, written as its elements, or as keys and values in turn, in the order in which adding them
+ * gives the same order again. A comparator, if the class takes one, comes first.
+ */
+@SuppressWarnings("unchecked")
+class CollectionKind extends Kind {
+    private final @Nullable Supplier<Object> empty;
+    private final @Nullable Slot first;
+
+    /** For a subclass that overrides {@link #create}. */
+    CollectionKind(String name, int traits) {
+        this(name, traits, null, null);
+    }
+
+    CollectionKind(String name, int traits, Supplier<Object> empty) {
+        this(name, traits, empty, null);
+    }
+
+    /** {@code first} is the field that the first part goes into, if that part is not an element. */
+    CollectionKind(String name, int traits, @Nullable Supplier<Object> empty, @Nullable Slot first) {
+        super(new Layout(Layout.Form.JDK, name), traits);
+        this.empty = empty;
+        this.first = first;
+    }
+
+    /** The object that has the field {@code first}. */
+    Object ownerOfFirst(Object value) {
+        return value;
+    }
+
+    private int offset() {
+        return first == null ? 0 : 1;
+    }
+
+    @Override
+    @Nullable
+    Object[] write(Object value, GraphWriter writer) {
+        if (first == null && value instanceof Collection<?> elements) {
+            return elements.toArray();
+        }
+        List<@Nullable Object> parts = new ArrayList<>();
+        if (first != null) {
+            parts.add(first.get(ownerOfFirst(value)));
+        }
+        if (value instanceof Map<?, ?> map) {
+            map.forEach((key, mapped) -> {
+                parts.add(key);
+                parts.add(mapped);
+            });
+        } else {
+            parts.addAll((Collection<?>) value);
+        }
+        return parts.toArray();
+    }
+
+    @Override
+    Object create(In head, int parts, GraphReader reader) {
+        return Objects.requireNonNull(empty).get();
+    }
+
+    @Override
+    void fill(Node node, GraphReader reader) {
+        if (first != null) {
+            first.set(ownerOfFirst(node.value), node.parts[0]);
+        }
+        if (!is(SETTLES)) {
+            settle(node);
+        }
+    }
+
+    @Override
+    void settle(Node node) {
+        @Nullable Object[] parts = node.parts;
+        if (node.value instanceof Map<?, ?> map) {
+            map.clear();
+            for (int i = offset(); i < parts.length; i += 2) {
+                ((Map<@Nullable Object, @Nullable Object>) map).put(parts[i], parts[i + 1]);
+            }
+        } else if (node.value instanceof List<?> list) {
+            list.clear();
+            ((List<@Nullable Object>) list).addAll(Arrays.asList(parts));
+        } else {
+            var elements = (Collection<@Nullable Object>) node.value;
+            elements.clear();
+            for (int i = offset(); i < parts.length; i++) {
+                elements.add(parts[i]);
+            }
+        }
+    }
+
+    @Override
+    boolean isIntact(Node node, boolean thorough) {
+        int stride = node.value instanceof Map ? 2 : 1;
+        Collection<?> keys = node.value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) node.value;
+        if (!(keys instanceof Set)) {
+            return true;
+        }
+        for (int i = offset(); thorough && i < node.parts.length; i += stride) {
+            if (!keys.contains(node.parts[i])) {
+                return false;
+            }
+        }
+        return keys.size() == (node.parts.length - offset()) / stride;
+    }
+
+    @Override
+    String step(Node node, int part) {
+        int index = part - offset();
+        if (index < 0) {
+            return "." + Objects.requireNonNull(first).field.getName();
+        }
+        if (!(node.value instanceof Map)) {
+            return "[" + index + "]";
+        }
+        Object key = index % 2 == 0 ? null : node.parts[part - 1];
+        boolean printable = (key instanceof String text
+                        && text.length() < Tag.LONG_STRING
+                        && text.chars().noneMatch(Character::isISOControl))
+                || key instanceof Integer
+                || key instanceof Long;
+        return printable ? "[" + key + "]" : (index % 2 == 0 ? "[key " : "[value ") + index / 2 + "]";
+    }
+}

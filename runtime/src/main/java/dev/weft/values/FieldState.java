@@ -1,0 +1,227 @@
+package dev.weft.values;
+
+import dev.weft.RefusedError;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works on some of a body's fields while other threads have frames in it: saves a few, or undoes the rest. Both compare
+ * a field with its saved self by writing each alone; equal bytes also pair up the objects below them, one to one.
+ */
+final class FieldState {
+    private static final ClassValue<Map<Field, Boolean>> FIXED = new ClassValue<>() {
+        @Override
+        protected Map<Field, Boolean> computeValue(Class<?> type) {
+            return new ConcurrentHashMap<>();
+        }
+    };
+
+    private final Kinds kinds;
+    private final Values.References references;
+    private final ObjectKind kind;
+    private final Object body;
+    private final byte[] state;
+
+    /** A second body, with the saved state. */
+    private final Object saved;
+
+    private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
+    private final List<Object> savedObjects;
+
+    /** A value written alone. It has no bytes if it cannot be written, and then only some of its objects. */
+    private record Image(byte @Nullable [] bytes, List<Object> objects) {
+        boolean matches(Image other) {
+            return bytes != null && Arrays.equals(bytes, other.bytes);
+        }
+    }
+
+    FieldState(Kinds kinds, Values.References references, Object body, byte[] state) {
+        this.kinds = kinds;
+        this.references = references;
+        this.kind = kinds.ofBody(body.getClass());
+        this.body = body;
+        this.state = state;
+        this.saved = kind.scratch();
+        GraphReader reader = new GraphReader(kinds, new In(state));
+        reader.readBody(saved, null);
+        savedObjects = reader.objects();
+    }
+
+    /**
+     * A body with the saved state, but these fields as they are now. Another field comes along if that keeps an object
+     * shared, and saves nothing more: it holds the very object that a chosen field holds, or it has not changed.
+     */
+    Object merge(long fields) {
+        Set<Object> values = identitySet();
+        Set<Object> reached = identitySet();
+        for (Slot slot : kind.slots.values()) {
+            if (isIn(slot, fields)) {
+                slot.copy(body, saved);
+                if (slot.isReference()) {
+                    values.add(slot.get(body));
+                    image(slot.get(body)).objects.stream()
+                            .filter(this::isMutable)
+                            .forEach(reached::add);
+                }
+            }
+        }
+        for (Slot slot : kind.references) {
+            if (!reached.isEmpty() && !isIn(slot, fields)) {
+                Image live = image(slot.get(body));
+                if (live.objects.stream().anyMatch(reached::contains)
+                        && ((values.contains(slot.get(body)) && isFixed(slot))
+                                || live.matches(image(slot.get(saved))))) {
+                    slot.copy(body, saved);
+                }
+            }
+        }
+        return saved;
+    }
+
+    /** See {@link Values#restore}. */
+    long restore(long keep) {
+        for (int i = 0; i < savedObjects.size(); i++) {
+            numbers.put(savedObjects.get(i), i);
+        }
+        Pairs pairs = new Pairs();
+        Map<Slot, List<Image>> changed = new LinkedHashMap<>();
+        for (Slot slot : kind.references) {
+            Image then = image(slot.get(saved));
+            Image now = image(slot.get(body));
+            if (!now.matches(then) || !pairs.addAll(then.objects, now.objects)) {
+                changed.put(slot, List.of(then, now));
+            }
+        }
+        // Kept fields go first: what they share with others must not be refilled.
+        for (boolean kept : new boolean[] {true, false}) {
+            for (Slot slot : changed.keySet()) {
+                if (isIn(slot, keep) == kept && isFixed(slot)) {
+                    pairs.addThroughFinalFields(slot.get(saved), slot.get(body), !kept);
+                }
+            }
+        }
+
+        Object restored = kind.scratch();
+        new GraphReader(kinds, new In(state)).readBody(restored, pairs.reuse);
+        long replaced = 0;
+        for (Slot slot : kind.slots.values()) {
+            List<Image> images = changed.get(slot);
+            if (!isIn(slot, keep) && (images != null || !slot.isReference())) {
+                slot.copy(restored, body);
+                if (images != null
+                        && images.stream()
+                                .flatMap(image -> image.objects.stream())
+                                .anyMatch(pairs::isLost)) {
+                    replaced |= bit(slot);
+                }
+            }
+        }
+        return replaced;
+    }
+
+    /** Which live object each saved one is. */
+    private final class Pairs {
+        final GraphReader.Reuse reuse = new GraphReader.Reuse(new Object[savedObjects.size()], new BitSet());
+        private final IdentityHashMap<Object, Object> partners = new IdentityHashMap<>();
+
+        /** Adds none if one is taken: then what the fields share has changed. */
+        boolean addAll(List<Object> then, List<Object> now) {
+            for (int i = 0; i < then.size(); i++) {
+                if (partners.getOrDefault(then.get(i), now.get(i)) != now.get(i)
+                        || partners.getOrDefault(now.get(i), then.get(i)) != then.get(i)) {
+                    return false;
+                }
+            }
+            for (int i = 0; i < then.size(); i++) {
+                add(then.get(i), now.get(i), false);
+            }
+            return true;
+        }
+
+        /** A final field still holds the object that it held at the save. Any other may hold a stranger. */
+        void addThroughFinalFields(@Nullable Object firstThen, @Nullable Object firstNow, boolean refill) {
+            List<@Nullable Object> due = new ArrayList<>(Arrays.asList(firstThen, firstNow));
+            while (!due.isEmpty()) {
+                Object now = due.removeLast();
+                Object then = due.removeLast();
+                if (now == null
+                        || then == null
+                        || now.getClass() != then.getClass()
+                        || !numbers.containsKey(then)
+                        || partners.containsKey(now)
+                        || partners.containsKey(then)) {
+                    continue;
+                }
+                Kind of = kinds.of(now.getClass());
+                if (!refill || of.is(Kind.REFILLABLE)) {
+                    add(then, now, refill);
+                    for (Slot slot : of instanceof ObjectKind object ? object.references : new Slot[0]) {
+                        if (Modifier.isFinal(slot.field.getModifiers())) {
+                            due.add(slot.get(then));
+                            due.add(slot.get(now));
+                        }
+                    }
+                }
+            }
+        }
+
+        private void add(Object then, Object now, boolean refill) {
+            partners.put(then, now);
+            partners.put(now, then);
+            Integer number = numbers.get(then);
+            if (number != null) {
+                reuse.objects()[number] = now;
+                reuse.refill().set(number, refill);
+            }
+        }
+
+        boolean isLost(Object object) {
+            return !partners.containsKey(object) && isMutable(object);
+        }
+    }
+
+    private Image image(@Nullable Object value) {
+        Out out = new Out();
+        GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {value});
+        try {
+            writer.writeValues("a field");
+            return new Image(out.toBytes(), writer.objects());
+        } catch (RefusedError | ConcurrentModificationException e) {
+            return new Image(null, writer.objects());
+        }
+    }
+
+    private boolean isMutable(Object object) {
+        return !kinds.of(object.getClass()).is(Kind.IMMUTABLE);
+    }
+
+    private boolean isFixed(Slot slot) {
+        return FIXED.get(body.getClass()).computeIfAbsent(slot.field, ClassFiles::isEffectivelyFinal);
+    }
+
+    private long bit(Slot slot) {
+        return 1L << references.bit(slot.field);
+    }
+
+    private boolean isIn(Slot slot, long fields) {
+        return (fields & bit(slot)) != 0;
+    }
+
+    private static Set<Object> identitySet() {
+        return Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+}

@@ -1,0 +1,285 @@
+package dev.weft.values;
+
+import dev.weft.RefusedError;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one graph. Used once, by one thread. What it allocates is in proportion to the bytes that it was given, but for
+ * a fixed allowance for empty tables.
+ */
+final class GraphReader {
+    private static final int SETTLE_ROUNDS = 8;
+    private static final int SPARE_TABLE_PLACES = 1 << 22;
+
+    final Kinds kinds;
+    private final In in;
+    private final int start;
+    private final ArrayList<Object> objects = new ArrayList<>();
+    private Descriptor[] types = new Descriptor[4];
+    private int typeCount;
+    private @Nullable List<String> longStrings;
+    private @Nullable List<Node> unsettled;
+    private boolean sharesObjects;
+
+    /** Parts announced and not yet begun. Each takes a byte or more, so this never exceeds the bytes left. */
+    private long owed;
+
+    private long tablePlaces;
+    private long queuePlaces;
+    private @Nullable Object body;
+    private @Nullable Reuse reuse;
+
+    /** The objects that today's classes can reach. Worked out only if a removed field holds an object. */
+    private @Nullable BitSet wanted;
+
+    private boolean surveying;
+
+    /** Objects in use that stand in for saved ones, by number. Those in {@code refill} get the saved contents. */
+    record Reuse(@Nullable Object[] objects, BitSet refill) {}
+
+    GraphReader(Kinds kinds, In in) {
+        this.kinds = kinds;
+        this.in = in;
+        this.start = in.position();
+    }
+
+    @Nullable
+    Object[] readValues() {
+        int version = in.u8();
+        if (version != Tag.VERSION) {
+            throw new RefusedError("cannot read a value in format " + version + ": this version of Weft knows format "
+                    + Tag.VERSION + ". Run the newer Weft that wrote it");
+        }
+        @Nullable Object[] roots = parts(in.count());
+        walk(new Node(null, Roots.KIND, roots, roots));
+        if (unsettled != null) {
+            settle(unsettled);
+        }
+        return roots;
+    }
+
+    void readBody(Object blank, @Nullable Reuse inUse) {
+        body = blank;
+        reuse = inUse;
+        @Nullable Object[] roots = readValues();
+        if (roots.length != 1 || roots[0] != blank || in.remaining() > 0) {
+            throw new IllegalArgumentException("malformed input: not the state of a shared object");
+        }
+    }
+
+    /** The objects with identity that were read, by number. */
+    List<Object> objects() {
+        return objects;
+    }
+
+    private void walk(Node roots) {
+        Node top = roots;
+        int part = -1;
+        try {
+            while (top != null) {
+                if (top.begun < top.parts.length) {
+                    part = top.begun++;
+                    owed--;
+                    top = readPart(top, part);
+                } else {
+                    part = -1;
+                    close(top);
+                    top = top.parent;
+                }
+            }
+        } catch (Unfit e) {
+            throw refusal(e, Objects.requireNonNull(top), part);
+        }
+    }
+
+    /** Returns the node whose parts come next. */
+    private Node readPart(Node parent, int part) {
+        int tag = in.count();
+        if (tag >= Tag.NEW_TYPE) {
+            return open(parent, part, type(tag));
+        }
+        parent.parts[part] = switch (tag) {
+            case Tag.NULL -> null;
+            case Tag.FALSE -> Boolean.FALSE;
+            case Tag.TRUE -> Boolean.TRUE;
+            case Tag.INT -> Integer.valueOf(in.i32());
+            case Tag.LONG -> Long.valueOf(in.i64());
+            case Tag.STRING -> string();
+            case Tag.SAME_STRING -> earlier(longStrings == null ? List.of() : longStrings, 0);
+            default -> {
+                sharesObjects = true;
+                yield earlier(objects, body == null ? 0 : 1);
+            }
+        };
+        return parent;
+    }
+
+    private String string() {
+        String text = Text.read(in);
+        if (text.length() >= Tag.LONG_STRING) {
+            if (longStrings == null) {
+                longStrings = new ArrayList<>();
+            }
+            longStrings.add(text);
+        }
+        return text;
+    }
+
+    private Object earlier(List<?> known, int first) {
+        int number = in.count();
+        if (number < first || number >= known.size()) {
+            throw new IllegalArgumentException("malformed input: a reference to value " + number);
+        }
+        return known.get(number);
+    }
+
+    private Descriptor type(int tag) {
+        if (tag == Tag.NEW_TYPE) {
+            int length = in.count();
+            if (typeCount == types.length) {
+                types = Arrays.copyOf(types, typeCount * 4);
+            }
+            Descriptor type = kinds.descriptors.find(in.array(), in.skip(length), length);
+            types[typeCount++] = type;
+            return type;
+        }
+        if (tag < Tag.FIRST_TYPE || tag - Tag.FIRST_TYPE >= typeCount) {
+            throw new IllegalArgumentException("malformed input: a value with tag " + tag);
+        }
+        return types[tag - Tag.FIRST_TYPE];
+    }
+
+    private Node open(Node parent, int part, Descriptor type) {
+        int length = in.count();
+        In head = new In(in.array(), in.skip(length), length);
+        Kind kind = isWanted(parent, part, type) ? type.kind(kinds) : type.unread;
+        if (!kind.hasIdentity) {
+            parent.parts[part] = kind.create(head, 0, this);
+            return parent;
+        }
+        @Nullable Object[] parts = parts(in.count());
+        int number = objects.size();
+        Object value = kind.create(head, parts.length, this);
+        Object inUse = reuse == null ? null : reuse.objects[number];
+        Node node = new Node(parent, kind, inUse == null ? value : inUse, parts);
+        node.head = head;
+        node.leftAlone = reuse != null && inUse != null && !reuse.refill.get(number);
+        objects.add(node.value);
+        parent.parts[part] = node.value;
+        return node;
+    }
+
+    private @Nullable Object[] parts(int count) {
+        owed += count;
+        if (owed > in.remaining()) {
+            throw new IllegalArgumentException("malformed input: " + owed + " values in " + in.remaining() + " bytes");
+        }
+        return count == 0 ? Kind.NO_PARTS : new Object[count];
+    }
+
+    private void close(Node node) {
+        if (node.leftAlone) {
+            return;
+        }
+        node.kind.fill(node, this);
+        if (node.kind.is(Kind.SETTLES)) {
+            if (unsettled == null) {
+                unsettled = new ArrayList<>();
+            }
+            unsettled.add(node);
+        }
+    }
+
+    /**
+     * The nodes are in post-order, so one round is right for a tree. In a cycle a key may hash a collection that comes
+     * later: then the collections that went wrong are settled again.
+     */
+    private void settle(List<Node> nodes) {
+        boolean mayDependOnLater = sharesObjects && nodes.size() > 1;
+        List<Node> due = nodes;
+        for (int round = 1; ; round++) {
+            Map<Node, Unfit> wrong = new LinkedHashMap<>();
+            for (Node node : due) {
+                try {
+                    node.kind.settle(node);
+                } catch (RuntimeException e) {
+                    wrong.put(node, Refusals.thrownWhileSettling(e));
+                }
+            }
+            for (Node node : nodes) {
+                try {
+                    if (!wrong.containsKey(node) && !node.kind.isIntact(node, mayDependOnLater)) {
+                        wrong.put(node, Refusals.keysCollapsed());
+                    }
+                } catch (RuntimeException e) {
+                    wrong.put(node, Refusals.thrownWhileSettling(e));
+                }
+            }
+            if (wrong.isEmpty()) {
+                return;
+            }
+            due = List.copyOf(wrong.keySet());
+            if (!mayDependOnLater || round == SETTLE_ROUNDS) {
+                var first = wrong.entrySet().iterator().next();
+                throw refusal(first.getValue(), first.getKey(), -1);
+            }
+        }
+    }
+
+    /** What only removed fields reach stays as bytes, because its classes may be gone too. */
+    private boolean isWanted(Node parent, int part, Descriptor type) {
+        if (!surveying && !parent.kind.ignores(part)) {
+            return true;
+        }
+        if (surveying || !type.unread.hasIdentity) {
+            return false;
+        }
+        if (wanted == null) {
+            GraphReader survey =
+                    new GraphReader(kinds, new In(in.array(), start, in.position() + in.remaining() - start));
+            survey.surveying = true;
+            wanted = Unread.wanted(survey.readValues(), kinds);
+        }
+        return wanted.get(objects.size());
+    }
+
+    /** The blank body, if the graph is a state and its first object is being read. */
+    Object body(Class<?> type) {
+        if (body == null || body.getClass() != type || !objects.isEmpty()) {
+            throw new IllegalArgumentException("malformed input: the state of a " + type.getName() + " out of place");
+        }
+        return body;
+    }
+
+    /** The size to give a hash table. Past the allowance it gets what its entries need, and may change its order. */
+    int tableSize(int saved, int entries) {
+        int needed = (int) Math.min(1 << 30, 4L * entries + 16);
+        if (saved > needed) {
+            tablePlaces += saved;
+        }
+        return saved > needed && tablePlaces > SPARE_TABLE_PLACES ? needed : saved;
+    }
+
+    int queueCapacity(int saved) {
+        queuePlaces += saved;
+        if (queuePlaces > GraphWriter.MAX_QUEUE_PLACES) {
+            throw new IllegalArgumentException("malformed input: queues of " + queuePlaces + " places");
+        }
+        return saved;
+    }
+
+    private RefusedError refusal(Unfit reason, Node node, int part) {
+        String subject = body == null
+                ? "cannot read the copied value"
+                : "cannot load " + body.getClass().getName();
+        return reason.refusal(subject + node.path(part));
+    }
+}

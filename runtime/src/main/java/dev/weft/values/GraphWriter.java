@@ -1,0 +1,165 @@
+package dev.weft.values;
+
+import dev.weft.wire.Out;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one graph, depth first. Runs no application code. Used once, by one thread. */
+final class GraphWriter {
+    /** The most places that a graph's ArrayBlockingQueues may have: empty ones take memory, but no bytes. */
+    static final int MAX_QUEUE_PLACES = 1 << 22;
+
+    final Out out;
+    final Kinds kinds;
+    private final int limit;
+    private final long end;
+    private final Numbering objects = new Numbering();
+    private final Numbering types = new Numbering();
+    private @Nullable Map<String, Integer> longStrings;
+    private long queuePlaces;
+    private Node top;
+
+    GraphWriter(Kinds kinds, Out out, int limit, @Nullable Object[] roots) {
+        this.kinds = kinds;
+        this.out = out;
+        this.limit = limit;
+        this.end = (long) out.size() + limit;
+        this.top = new Node(null, Roots.KIND, roots, roots);
+    }
+
+    /** Writes the roots as copies, and shared objects among them by reference. */
+    void writeValues(String what) {
+        out.u8(Tag.VERSION).varint(top.parts.length);
+        try {
+            walk();
+        } catch (Unfit e) {
+            throw e.refusal("cannot copy " + what + top.path(top.begun - 1));
+        }
+    }
+
+    /** Writes the fields of the only root, which is a shared object's body. */
+    void writeBody(Object body, ObjectKind kind) {
+        out.u8(Tag.VERSION).u8(1);
+        try {
+            top.begun = 1;
+            // The body takes number 0 under another identity: a field that holds it holds a reference.
+            objects.numberOrAdd(this);
+            open(body, kind.forValue(body));
+            walk();
+        } catch (Unfit e) {
+            throw e.refusal("cannot save " + body.getClass().getName() + top.path(top.begun - 1));
+        }
+    }
+
+    /** The objects with identity that were met, in order. */
+    List<Object> objects() {
+        return objects.items();
+    }
+
+    private void walk() {
+        while (true) {
+            Node node = top;
+            if (node.begun < node.parts.length) {
+                write(node.parts[node.begun++]);
+                need(0);
+            } else if (node.parent != null) {
+                top = node.parent;
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void write(@Nullable Object value) {
+        if (value == null) {
+            out.u8(Tag.NULL);
+        } else if (value instanceof String text) {
+            string(text);
+        } else if (value instanceof Integer number) {
+            out.u8(Tag.INT).i32(number);
+        } else if (value instanceof Long number) {
+            out.u8(Tag.LONG).i64(number);
+        } else if (value instanceof Boolean flag) {
+            out.u8(flag ? Tag.TRUE : Tag.FALSE);
+        } else {
+            Kind kind = kinds.of(value.getClass()).forValue(value);
+            int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
+            if (number >= 0) {
+                out.u8(Tag.SAME_OBJECT).varint(number);
+            } else {
+                open(value, kind);
+            }
+        }
+    }
+
+    private void string(String text) {
+        if (text.length() >= Tag.LONG_STRING) {
+            if (longStrings == null) {
+                longStrings = new HashMap<>();
+            }
+            Integer number = longStrings.putIfAbsent(text, longStrings.size());
+            if (number != null) {
+                out.u8(Tag.SAME_STRING).varint(number);
+                return;
+            }
+        }
+        out.u8(Tag.STRING);
+        text(text);
+    }
+
+    private void open(Object value, Kind kind) {
+        int type = types.numberOrAdd(kind);
+        if (type < 0) {
+            out.u8(Tag.NEW_TYPE).bytes(kind.descriptor);
+        } else {
+            out.varint((long) Tag.FIRST_TYPE + type);
+        }
+        int headAt = out.u8(0).size();
+        @Nullable Object[] parts = kind.write(value, this);
+        setHeadLength(headAt);
+        if (kind.hasIdentity) {
+            out.varint(parts.length);
+        }
+        need(parts.length);
+        if (parts.length > 0) {
+            top = new Node(top, kind, value, parts);
+        }
+    }
+
+    /** One byte was left for the length; a longer head moves up to make room. */
+    private void setHeadLength(int headAt) {
+        int length = out.size() - headAt;
+        if (length < 0x80) {
+            out.array()[headAt - 1] = (byte) length;
+            return;
+        }
+        int extra = (31 - Integer.numberOfLeadingZeros(length)) / 7;
+        out.reserve(extra);
+        System.arraycopy(out.array(), headAt, out.array(), headAt + extra, length);
+        out.truncate(headAt - 1);
+        out.varint(length).truncate(headAt + extra + length);
+    }
+
+    void text(String text) {
+        need(text.length());
+        Text.write(out, text);
+    }
+
+    /** Refuses the graph, before anything is copied, if that many more bytes would take it past its limit. */
+    void need(long bytes) {
+        if (out.size() + bytes > end) {
+            throw new Unfit("the whole value would take more than the limit of " + (limit >> 20)
+                    + " MB. Split the data over several calls or shared objects");
+        }
+    }
+
+    void countQueuePlaces(int places) {
+        queuePlaces += places;
+        if (queuePlaces > MAX_QUEUE_PLACES) {
+            throw new Unfit("its ArrayBlockingQueues have more than " + MAX_QUEUE_PLACES
+                    + " places. Use a LinkedBlockingQueue of the same capacity");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.weft.values;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** The lambdas that the JDK's combinators return, under names of our own, since theirs change between releases. */
+final class JdkLambdas {
+    static final String PREFIX = "::";
+    private static final Map<String, Class<?>> CLASSES = classes();
+
+    private JdkLambdas() {}
+
+    private static Map<String, Class<?>> classes() {
+        Comparator<String> order = Comparator.naturalOrder();
+        Function<String, String> same = Function.identity();
+        Predicate<String> test = String::isEmpty;
+        Consumer<String> sink = text -> {};
+        Map<String, Class<?>> classes = new HashMap<>();
+        BiConsumer<String, Object> add = (name, sample) -> classes.put(PREFIX + name, sample.getClass());
+        add.accept("comparing", Comparator.comparing(same));
+        add.accept("comparingWith", Comparator.comparing(same, order));
+        add.accept("comparingInt", Comparator.comparingInt(String::length));
+        add.accept("comparingLong", Comparator.comparingLong(String::length));
+        add.accept("comparingDouble", Comparator.comparingDouble(String::length));
+        add.accept("thenComparing", order.thenComparing(order));
+        add.accept("comparingByKey", Map.Entry.<String, String>comparingByKey());
+        add.accept("comparingByKeyWith", Map.Entry.comparingByKey(order));
+        add.accept("comparingByValue", Map.Entry.<String, String>comparingByValue());
+        add.accept("comparingByValueWith", Map.Entry.comparingByValue(order));
+        add.accept("identity", same);
+        add.accept("unaryIdentity", UnaryOperator.identity());
+        add.accept("andThen", same.andThen(same));
+        add.accept("compose", same.compose(same));
+        add.accept("and", test.and(test));
+        add.accept("or", test.or(test));
+        add.accept("negate", test.negate());
+        add.accept("isEqual", Predicate.isEqual(""));
+        add.accept("consumerAndThen", sink.andThen(sink));
+        add.accept("minBy", BinaryOperator.minBy(order));
+        add.accept("maxBy", BinaryOperator.maxBy(order));
+        return Map.copyOf(classes);
+    }
+
+    static Layout layout(Class<?> type) {
+        for (var known : CLASSES.entrySet()) {
+            if (known.getValue() == type) {
+                return new Layout(Layout.Form.OBJECT, known.getKey());
+            }
+        }
+        throw Refusals.of(type);
+    }
+
+    static Class<?> classNamed(String name) {
+        Class<?> type = CLASSES.get(name);
+        if (type == null) {
+            throw new IllegalArgumentException("malformed input: a lambda named " + name);
+        }
+        return type;
+    }
+}

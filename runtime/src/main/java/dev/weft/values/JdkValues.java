@@ -1,0 +1,223 @@
+package dev.weft.values;
+
+import static dev.weft.values.JdkKind.mutable;
+import static dev.weft.values.JdkKind.value;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.io.File;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.sql.Timestamp;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.Date;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Numbers, names and other JDK classes that have no parts. */
+@SuppressWarnings({"JavaUtilDate", "JdkObsolete"})
+final class JdkValues {
+    private JdkValues() {}
+
+    static @Nullable Kind maybeKind(String name) {
+        return switch (name) {
+            case "java.lang.Byte", "java.lang.Short", "java.lang.Character", "java.lang.Float", "java.lang.Double" -> {
+                Primitive primitive = Primitive.ofBox(Internals.jdkClass(name));
+                yield value(
+                        name,
+                        (v, w) -> primitive.write(w.out, Primitive.bits(v)),
+                        (in, r) -> primitive.box(primitive.read(in)));
+            }
+            case "java.math.BigInteger" -> value(name, JdkValues::write, (in, r) -> new BigInteger(in.bytes()));
+            case "java.math.BigDecimal" ->
+                value(
+                        name,
+                        (BigDecimal v, GraphWriter w) ->
+                                write(v.unscaledValue(), w).i32(v.scale()),
+                        (in, r) -> new BigDecimal(new BigInteger(in.bytes()), in.i32()));
+            case "java.math.MathContext" ->
+                JdkValues.<java.math.MathContext>text(name, Object::toString, java.math.MathContext::new);
+            case "java.util.UUID" ->
+                value(
+                        name,
+                        (UUID v, GraphWriter w) ->
+                                w.out.i64(v.getMostSignificantBits()).i64(v.getLeastSignificantBits()),
+                        (in, r) -> new UUID(in.i64(), in.i64()));
+            case "java.lang.Class" ->
+                JdkKind.<Class<?>>value(
+                        name,
+                        (v, w) -> w.text(w.kinds.requireNamed(v).getName()),
+                        (in, r) -> r.kinds.classNamed(Text.read(in)));
+            case "java.net.URI" -> text(name, URI::toString, URI::create);
+            case "java.io.File" -> text(name, File::getPath, File::new);
+            case "java.nio.file.Path" -> text(name, JdkValues::pathName, Path::of);
+            case "java.nio.charset.Charset" -> text(name, Charset::name, Charset::forName);
+            case "java.util.Currency" -> text(name, Currency::getCurrencyCode, Currency::getInstance);
+            case "org.slf4j.Logger" -> text(name, Logger::getName, LoggerFactory::getLogger);
+            case "java.util.Locale" -> value(name, JdkValues::writeLocale, (in, r) -> readLocale(in));
+            case "java.util.regex.Pattern" ->
+                value(
+                        name,
+                        (Pattern v, GraphWriter w) -> {
+                            w.text(v.pattern());
+                            w.out.i32((int) PatternFlags.SLOT.bits(v));
+                        },
+                        (in, r) -> Pattern.compile(Text.read(in), in.i32()));
+            case "java.lang.StackTraceElement" -> stackFrames(name);
+            case "java.lang.String$CaseInsensitiveComparator" -> constant(name, String.CASE_INSENSITIVE_ORDER);
+            case "java.util.Collections$ReverseComparator" -> constant(name, Collections.reverseOrder());
+            case "java.util.Collections$EmptyList" -> constant(name, Collections.emptyList());
+            case "java.util.Collections$EmptySet" -> constant(name, Collections.emptySet());
+            case "java.util.Collections$EmptyMap" -> constant(name, Collections.emptyMap());
+            case "java.util.Collections$UnmodifiableNavigableSet$EmptyNavigableSet" ->
+                constant(name, Collections.emptyNavigableSet());
+            case "java.util.Collections$UnmodifiableNavigableMap$EmptyNavigableMap" ->
+                constant(name, Collections.emptyNavigableMap());
+            case "java.lang.StringBuilder" ->
+                mutable(
+                        name,
+                        StringBuilder::new,
+                        JdkValues::writeChars,
+                        (v, in) -> v.replace(0, v.length(), Text.read(in)));
+            case "java.lang.StringBuffer" ->
+                mutable(
+                        name,
+                        StringBuffer::new,
+                        JdkValues::writeChars,
+                        (v, in) -> v.replace(0, v.length(), Text.read(in)));
+            case "java.util.BitSet" ->
+                mutable(
+                        name,
+                        BitSet::new,
+                        (v, w) -> {
+                            w.need(v.length() / 8);
+                            w.out.bytes(v.toByteArray());
+                        },
+                        (v, in) -> {
+                            v.clear();
+                            v.or(BitSet.valueOf(in.bytes()));
+                        });
+            case "java.util.Date" -> date(name, () -> new Date(0));
+            case "java.sql.Date" -> date(name, () -> new java.sql.Date(0));
+            case "java.sql.Time" -> date(name, () -> new java.sql.Time(0));
+            case "java.sql.Timestamp" ->
+                mutable(
+                        name,
+                        () -> new Timestamp(0),
+                        (v, w) -> w.out.i64(v.getTime()).i32(v.getNanos()),
+                        (v, in) -> {
+                            v.setTime(in.i64());
+                            v.setNanos(in.i32());
+                        });
+            case "java.util.SplittableRandom" -> splittableRandoms(name);
+            default -> null;
+        };
+    }
+
+    /** The flags that a pattern was compiled with; {@link Pattern#flags} mixes in those that it sets inline. */
+    private static final class PatternFlags {
+        static final Slot SLOT = Slot.of(Pattern.class, "flags");
+    }
+
+    private static <T> Kind text(String name, Function<T, String> print, Function<String, T> parse) {
+        return JdkKind.<T>value(name, (v, w) -> w.text(print.apply(v)), (in, r) -> parse.apply(Text.read(in)));
+    }
+
+    private static Kind constant(String name, Object only) {
+        return value(name, (v, w) -> {}, (in, r) -> only);
+    }
+
+    private static Kind date(String name, Supplier<Date> empty) {
+        return mutable(name, empty, (v, w) -> w.out.i64(v.getTime()), (v, in) -> v.setTime(in.i64()));
+    }
+
+    private static Kind splittableRandoms(String name) {
+        Slot seed = Slot.of(SplittableRandom.class, "seed");
+        Slot gamma = Slot.of(SplittableRandom.class, "gamma");
+        return mutable(
+                name,
+                () -> new SplittableRandom(0),
+                (v, w) -> w.out.i64(seed.bits(v)).i64(gamma.bits(v)),
+                (v, in) -> {
+                    seed.setBits(v, in.i64());
+                    gamma.setBits(v, in.i64());
+                });
+    }
+
+    private static Out write(BigInteger value, GraphWriter writer) {
+        writer.need(value.bitLength() / 8);
+        return writer.out.bytes(value.toByteArray());
+    }
+
+    private static void writeChars(CharSequence chars, GraphWriter writer) {
+        writer.need(chars.length());
+        writer.text(chars.toString());
+    }
+
+    private static String pathName(Path path) {
+        if (path.getFileSystem() != java.nio.file.FileSystems.getDefault()) {
+            throw new Unfit("the path belongs to a file system that only this process has open. Use its URI");
+        }
+        return path.toString();
+    }
+
+    /** A language tag cannot hold every locale that {@link Locale#of} makes, and those three names hold no script. */
+    private static void writeLocale(Locale locale, GraphWriter writer) {
+        boolean plain = locale.equals(Locale.of(locale.getLanguage(), locale.getCountry(), locale.getVariant()));
+        writer.out.bool(plain);
+        if (plain) {
+            writer.out.string(locale.getLanguage()).string(locale.getCountry()).string(locale.getVariant());
+        } else {
+            writer.out.string(locale.toLanguageTag());
+        }
+    }
+
+    private static Locale readLocale(In in) {
+        return in.bool() ? Locale.of(in.string(), in.string(), in.string()) : Locale.forLanguageTag(in.string());
+    }
+
+    private static Kind stackFrames(String name) {
+        // Says which of the loader's name and the module's version toString leaves out.
+        Slot format = Slot.of(StackTraceElement.class, "format");
+        return value(
+                name,
+                (StackTraceElement v, GraphWriter w) -> {
+                    for (String word : Arrays.asList(
+                            v.getClassLoaderName(),
+                            v.getModuleName(),
+                            v.getModuleVersion(),
+                            v.getClassName(),
+                            v.getMethodName(),
+                            v.getFileName())) {
+                        w.out.bool(word != null);
+                        if (word != null) {
+                            w.text(word);
+                        }
+                    }
+                    w.out.i32(v.getLineNumber()).u8((int) format.bits(v));
+                },
+                (in, r) -> {
+                    var frame =
+                            new StackTraceElement(word(in), word(in), word(in), word(in), word(in), word(in), in.i32());
+                    format.setBits(frame, in.u8());
+                    return frame;
+                });
+    }
+
+    private static @Nullable String word(In in) {
+        return in.bool() ? Text.read(in) : null;
+    }
+}

@@ -1,0 +1,200 @@
+package dev.weft.values;
+
+import dev.weft.wire.In;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Objects that are written field by field: primitives in the head, references as parts, both in order of name. */
+final class ObjectKind extends Kind {
+    final Class<?> type;
+    final @Nullable Base base;
+
+    /** The saved fields by their names in the layout. */
+    final SortedMap<String, Slot> slots;
+
+    final Slot[] references;
+    private final Slot[] primitives;
+    private final boolean isBody;
+    private final Supplier<Object> blanks;
+    private final @Nullable Quirk quirk;
+
+    /** Null until an object of this class is read with a field that the class does not have. */
+    private volatile @Nullable CarriedFields carried;
+
+    /** What the last state of this class took; a hint, raced on purpose. */
+    int lastSize = 64;
+
+    private ObjectKind(Class<?> type, Layout layout, SortedMap<String, Slot> slots, @Nullable Base base) {
+        super(layout, traits(type, slots.values(), base));
+        this.type = type;
+        this.base = base;
+        this.slots = slots;
+        List<Slot> wide = new ArrayList<>();
+        List<Slot> flat = new ArrayList<>();
+        for (Slot slot : slots.values()) {
+            (slot.isReference() ? wide : flat).add(slot);
+        }
+        references = wide.toArray(new Slot[0]);
+        primitives = flat.toArray(new Slot[0]);
+        isBody = layout.form() == Layout.Form.BODY;
+        blanks = Internals.blanks(type);
+        quirk = Quirk.maybeOf(type, references);
+    }
+
+    static ObjectKind of(Class<?> type, Layout naming, @Nullable Base base) {
+        if (Modifier.isAbstract(type.getModifiers())) {
+            throw new Unfit(type.getName() + " is abstract");
+        }
+        boolean transientToo = naming.form() == Layout.Form.OBJECT && Quirk.serialisesItself(type);
+        List<Field> fields = new ArrayList<>();
+        Map<String, Integer> uses = new HashMap<>();
+        for (Field field : Internals.fields(type)) {
+            boolean inJdk = Internals.isJdk(field.getDeclaringClass());
+            if (Modifier.isTransient(field.getModifiers()) ? transientToo && !inJdk : base == null || !inJdk) {
+                fields.add(field);
+                uses.put(field.getName(), uses.getOrDefault(field.getName(), 0) + 1);
+            }
+        }
+        SortedMap<String, Slot> slots = new TreeMap<>();
+        for (Field field : fields) {
+            boolean hidden = uses.getOrDefault(field.getName(), 0) > 1;
+            slots.put(hidden ? Refusals.name(field) : field.getName(), new Slot(field));
+        }
+        List<Layout.Entry> entries = new ArrayList<>();
+        for (var named : slots.entrySet()) {
+            Slot slot = named.getValue();
+            int typeHash = slot.isReference()
+                    ? slot.field.getGenericType().getTypeName().hashCode()
+                    : 0;
+            entries.add(new Layout.Entry(named.getKey(), slot.primitive, typeHash, false));
+        }
+        String baseName = base == null ? "" : base.kind.layout.name();
+        return new ObjectKind(
+                type, new Layout(naming.form(), naming.name(), naming.origin(), baseName, entries), slots, base);
+    }
+
+    private static int traits(Class<?> type, Collection<Slot> slots, @Nullable Base base) {
+        // An object without fields is there for its identity, like a lock.
+        boolean immutable = base == null && (type.isRecord() || type.isHidden() || !slots.isEmpty());
+        boolean concurrent = JdkTypes.isConcurrent(type);
+        for (Slot slot : slots) {
+            int modifiers = slot.field.getModifiers();
+            immutable &= Modifier.isFinal(modifiers);
+            concurrent |= Modifier.isVolatile(modifiers) || JdkTypes.isConcurrent(slot.field.getType());
+        }
+        return (immutable ? IMMUTABLE : 0)
+                | (concurrent ? CONCURRENT : 0)
+                | (base == null ? REFILLABLE : base.kind.is(SETTLES) ? SETTLES : 0);
+    }
+
+    @Override
+    Kind forValue(Object value) {
+        CarriedFields some = carried;
+        return some == null ? this : some.kindOf(value, this);
+    }
+
+    synchronized CarriedFields carried() {
+        CarriedFields some = carried;
+        if (some == null) {
+            some = new CarriedFields();
+            carried = some;
+        }
+        return some;
+    }
+
+    @Override
+    @Nullable
+    Object[] write(Object value, GraphWriter writer) {
+        for (Slot slot : primitives) {
+            slot.primitive.write(writer.out, slot.bits(value));
+        }
+        @Nullable Object[] parts = referencesOf(value);
+        return base == null ? parts : base.write(value, parts, writer);
+    }
+
+    /** The values to write for {@link #references}. */
+    @Nullable
+    Object[] referencesOf(Object value) {
+        @Nullable Object[] parts = references.length == 0 ? NO_PARTS : new Object[references.length];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = references[i].get(value);
+        }
+        if (quirk != null) {
+            quirk.beforeWrite(value, parts);
+        }
+        return parts;
+    }
+
+    @Override
+    Object create(In head, int parts, GraphReader reader) {
+        requireParts(parts, references.length);
+        return blank(reader);
+    }
+
+    void requireParts(int found, int fields) {
+        if (base == null ? found != fields : found < fields) {
+            throw new IllegalArgumentException("malformed input: a " + layout.name() + " of " + found + " parts");
+        }
+    }
+
+    Object blank(GraphReader reader) {
+        return isBody ? reader.body(type) : blanks.get();
+    }
+
+    /** A body that belongs to no shared object. */
+    Object scratch() {
+        return blanks.get();
+    }
+
+    @Override
+    void fill(Node node, GraphReader reader) {
+        for (Slot slot : primitives) {
+            slot.setBits(node.value, slot.primitive.read(node.head));
+        }
+        for (int i = 0; i < references.length; i++) {
+            references[i].set(node.value, node.parts[i]);
+        }
+        fillRest(node, references.length, reader);
+    }
+
+    /** What follows the object's own fields. */
+    void fillRest(Node node, int ownParts, GraphReader reader) {
+        if (base != null) {
+            base.fill(node, ownParts, reader);
+        }
+        if (quirk != null) {
+            quirk.afterFill(node.value);
+        }
+    }
+
+    @Override
+    void settle(Node node) {
+        if (base != null) {
+            base.settle(node);
+        }
+    }
+
+    @Override
+    boolean isIntact(Node node, boolean thorough) {
+        return base == null || base.isIntact(node, thorough);
+    }
+
+    @Override
+    String step(Node node, int part) {
+        if (part >= references.length) {
+            return "[" + (part - references.length) + "]";
+        }
+        // The fields of the JDK's wrappers mean nothing to a user.
+        boolean wrapper = Internals.isJdk(type) && !Throwable.class.isAssignableFrom(type);
+        return wrapper ? "" : "." + references[part].field.getName();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.values;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.stream.BaseStream;
+
+/** The reasons for which a value is refused, each with its fix. */
+final class Refusals {
+    private static final String TRANSIENT = "Keep it in a transient field, or pass what is needed to make it again";
+
+    private Refusals() {}
+
+    static Unfit of(Class<?> type) {
+        return new Unfit(type.getName() + " " + reason(type));
+    }
+
+    static Unfit ofSubclass(Class<?> type, Class<?> jdk) {
+        return new Unfit(type.getName() + " extends " + jdk.getName() + ", which " + reason(jdk));
+    }
+
+    private static String reason(Class<?> type) {
+        if (type.isHidden()) {
+            return "is a lambda that was made outside the application's woven classes. Write it in the application,"
+                    + " or cast it to an interface that is Serializable";
+        }
+        if (isAny(type, Iterator.class, java.util.Enumeration.class, java.util.Spliterator.class, BaseStream.class)) {
+            return "is a live view of its source, and a copy would not follow it. Collect the elements into a list";
+        }
+        if (Map.Entry.class.isAssignableFrom(type)) {
+            return "is a live view of a map's entry, and a copy would not follow it. Use Map.Entry.copyOf(entry)";
+        }
+        if (isAny(type, Collection.class, Map.class)
+                && (type.isMemberClass() || !Modifier.isPublic(type.getModifiers()) || type.isAnonymousClass())) {
+            return liveView();
+        }
+        if (isAny(type, Thread.class, Executor.class, Future.class)) {
+            return "belongs to one process. Use the LogicalThread from Weft.start, or a transient field";
+        }
+        if (isAny(type, AutoCloseable.class, ThreadLocal.class, ClassLoader.class, java.lang.ref.Reference.class)) {
+            return "belongs to one process. " + TRANSIENT;
+        }
+        return "is not among the JDK classes that Weft copies (docs/state.md lists them). " + TRANSIENT;
+    }
+
+    private static String liveView() {
+        return "is a live view of another collection, and a copy would not follow it. Copy it first, as with"
+                + " new ArrayList<>(view), Set.copyOf(view) or new TreeMap<>(view)";
+    }
+
+    static Unfit ofView(Object view) {
+        return new Unfit("this " + view.getClass().getName() + " " + liveView());
+    }
+
+    private static boolean isAny(Class<?> type, Class<?>... supertypes) {
+        return Arrays.stream(supertypes).anyMatch(supertype -> supertype.isAssignableFrom(type));
+    }
+
+    static Unfit keysCollapsed() {
+        return new Unfit("keys that were different in it are equal now, or cannot be found. Make equals, hashCode and"
+                + " the comparator depend only on saved fields that do not change while the key is in a collection");
+    }
+
+    static Unfit thrownWhileSettling(RuntimeException thrown) {
+        return thrown instanceof Unfit unfit
+                ? unfit
+                : new Unfit(
+                        "a key's hashCode, equals or comparison threw " + thrown + ". Make them depend only on saved"
+                                + " fields, not on transient ones",
+                        thrown);
+    }
+
+    static String name(Field field) {
+        return field.getDeclaringClass().getName() + "." + field.getName();
+    }
+}

@@ -1,12 +1,27 @@
 package dev.weft;
 
 import dev.weft.spi.Backends;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 
 /** Finds shared objects and starts logical threads. Everything else is plain Java. */
 public final class Weft {
     private Weft() {}
+
+    /**
+     * Joins a cluster as a client, from a JVM that was started with Weft's {@code -javaagent}.
+     *
+     * @param clusterDir the folder that holds the cluster's {@code cluster.properties} and credentials
+     */
+    public static Session connect(Path clusterDir) {
+        return Backends.connect(clusterDir);
+    }
+
+    /** Runs shared objects as plain objects in this JVM, for unit tests. Each session starts with none. */
+    public static Session runInProcess() {
+        return Backends.runInProcess();
+    }
 
     /**
      * The one object of that class and key, made at first use. Keys that contain the same {@code {tag}} live on one

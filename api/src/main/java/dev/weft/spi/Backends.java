@@ -1,10 +1,14 @@
 package dev.weft.spi;
 
+import dev.weft.Session;
+import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Holds this process's one backend. */
 public final class Backends {
     private static volatile @Nullable Backend current;
+    private static volatile @Nullable Function<Path, Session> connector;
 
     private Backends() {}
 
@@ -17,8 +21,51 @@ public final class Backends {
     public static Backend current() {
         Backend backend = current;
         if (backend == null) {
-            throw new IllegalStateException("Weft is not running in this process. Start the program with `weft run`.");
+            throw new IllegalStateException("Weft is not running in this process. Start the program with `weft run`,"
+                    + " or call Weft.connect(clusterDir), or in a unit test Weft.runInProcess().");
         }
         return backend;
+    }
+
+    /** Called by the agent, which alone can make this JVM's classes fit for a cluster. */
+    public static void connectWith(Function<Path, Session> agent) {
+        connector = agent;
+    }
+
+    /** See {@link dev.weft.Weft#connect}. */
+    public static synchronized Session connect(Path clusterDir) {
+        requireNone();
+        Function<Path, Session> agent = connector;
+        if (agent == null) {
+            throw new IllegalStateException("Weft.connect needs Weft's agent, which adapts classes as they load."
+                    + " Start this JVM with -javaagent:PATH/weft-runtime.jar.");
+        }
+        return agent.apply(clusterDir);
+    }
+
+    /** See {@link dev.weft.Weft#runInProcess}. */
+    public static synchronized Session runInProcess() {
+        requireNone();
+        InProcess backend = new InProcess();
+        current = backend;
+        return () -> remove(backend);
+    }
+
+    /** Whether the in-process backend is making an object on this thread. Under the agent, its classes are woven. */
+    public static boolean isConstructingInProcess() {
+        return InProcess.isConstructing();
+    }
+
+    /** Removes the backend, unless another has taken its place. */
+    public static synchronized void remove(Backend backend) {
+        if (current == backend) {
+            current = null;
+        }
+    }
+
+    private static void requireNone() {
+        if (current != null) {
+            throw new IllegalStateException("Weft is already running in this process. Close that session first.");
+        }
     }
 }

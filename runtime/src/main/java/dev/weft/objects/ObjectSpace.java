@@ -1,23 +1,71 @@
 package dev.weft.objects;
 
+import dev.weft.spi.Backend;
+import dev.weft.spi.Backends;
 import dev.weft.thread.Application;
+import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
+import dev.weft.values.ValueCodec;
+import dev.weft.values.Values;
+import org.jspecify.annotations.Nullable;
 
 /** Joins an application's woven classes to the thread runtime of one process. */
 public final class ObjectSpace implements AutoCloseable {
+    private static volatile @Nullable ObjectSpace installed;
+
+    final Threads threads;
+    final Messages messages;
+    final Calls calls;
+    private final Bodies bodies;
+    private final Backend backend;
+
     /** Calls nothing on {@code threads}, which may still be under construction. */
-    public ObjectSpace(AppCode code, Threads threads, String nodeName) {}
+    public ObjectSpace(AppCode code, Threads threads, String nodeName) {
+        Catalog catalog = new Catalog(code.loader(), id -> new ThreadHandle<>(this, id, null));
+        Values values = new ValueCodec(code.loader(), catalog);
+        this.threads = threads;
+        this.messages = new Messages(values);
+        this.calls = new Calls(threads, messages);
+        this.bodies = new Bodies(catalog, values, messages);
+        this.backend = new ClusterBackend(this, threads, nodeName);
+    }
 
     /** What the thread runtime calls. */
-    @SuppressWarnings("DoNotCallSuggester")
     public Application application() {
-        throw new UnsupportedOperationException();
+        return bodies;
     }
 
     /** Makes this the process's backend, for the public API and for woven code. */
-    public void install() {}
+    public void install() {
+        installed = this;
+        Backends.install(backend);
+    }
 
     /** Undoes {@link #install}. */
     @Override
-    public void close() {}
+    public void close() {
+        Backends.remove(backend);
+        if (installed == this) {
+            installed = null;
+        }
+    }
+
+    /** Null while this process is in no cluster. Woven code runs then too. */
+    static @Nullable ObjectSpace installed() {
+        return installed;
+    }
+
+    static ObjectSpace current() {
+        ObjectSpace space = installed;
+        if (space == null) {
+            throw new IllegalStateException("This shared object's session has been closed. Connect again to use it.");
+        }
+        return space;
+    }
+
+    /** The calling thread's innermost frame, if any. */
+    static @Nullable Frame frame() {
+        ObjectSpace space = installed;
+        return space == null ? null : space.threads.frame();
+    }
 }

@@ -1,5 +1,8 @@
 package dev.weft.objects;
 
+import dev.weft.Weft;
+import dev.weft.weave.AppLoader;
+import dev.weft.weave.ClassPath;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -9,6 +12,8 @@ public final class Single {
 
     /** Installs the in-process backend, and returns a loader of the application's classes, unchanged. */
     public static ClassLoader start(List<Path> jars) {
-        return AppCode.load(jars).loader();
+        ClassLoader loader = AppLoader.plain(new ClassPath(jars));
+        Weft.runInProcess();
+        return loader;
     }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One call's stay in one shared object. */
 public final class Frame {
+
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
@@ -15,6 +16,7 @@ public final class Frame {
     /** The fields whose mutable contents were reached, and so may have changed, since the last save. */
     public long reached;
 
+    private final Ref ref;
     final Strand strand;
     final Cell cell;
     final @Nullable Frame outer;
@@ -35,7 +37,17 @@ public final class Frame {
     @Nullable
     Object body;
 
+    /** A frame that belongs to no runtime. */
+    @SuppressWarnings("NullAway") // only woven code sees it, which does not use what is missing
+    public Frame(Ref ref) {
+        this.ref = ref;
+        strand = null;
+        cell = null;
+        outer = null;
+    }
+
     Frame(Strand strand, Cell cell, @Nullable Object body) {
+        this.ref = cell.ref;
         this.strand = strand;
         this.cell = cell;
         this.outer = strand.frame;
@@ -43,7 +55,7 @@ public final class Frame {
     }
 
     public Ref ref() {
-        return cell.ref;
+        return ref;
     }
 
     public Object body() {
@@ -53,7 +65,9 @@ public final class Frame {
     /** Names the body that is being constructed, so that calls back into it find it. */
     public void bind(Object constructed) {
         body = constructed;
-        cell.body = constructed;
+        if (cell != null) {
+            cell.body = constructed;
+        }
     }
 
     long touched() {

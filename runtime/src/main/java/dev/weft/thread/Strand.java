@@ -172,7 +172,7 @@ final class Strand implements Loop.Gate {
             if (head || death != null) {
                 interrupted = true;
             } else {
-                var unused = site.interrupts.send(id); // nobody waits for it
+                var _ = site.interrupts.send(id); // nobody waits for it
             }
         }
     }

@@ -1,0 +1,2 @@
+/** The names that applications use. Start at {@link dev.weft.Weft}. */
+package dev.weft;

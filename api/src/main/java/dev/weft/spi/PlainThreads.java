@@ -1,0 +1,133 @@
+package dev.weft.spi;
+
+import dev.weft.LogicalThread;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Logical threads in one plain JVM. They are platform threads, so that a busy one starves no other. */
+final class PlainThreads {
+    private static final int REMEMBERED = 100_000;
+
+    @SuppressWarnings("ThreadLocalUsage") // each session numbers threads anew
+    private final ThreadLocal<Plain<?>> current = new ThreadLocal<>();
+
+    private final Map<String, Plain<?>> byId = new ConcurrentHashMap<>();
+    private final Queue<String> ended = new ArrayDeque<>();
+    private final AtomicLong numbers = new AtomicLong();
+
+    <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
+        Objects.requireNonNull(task, "task");
+        Plain<V> plain = register();
+        plain.thread = Thread.ofPlatform()
+                .daemon()
+                .name(name == null ? "weft-" + plain.id : name)
+                .unstarted(() -> run(plain, task));
+        plain.thread.start();
+        return plain;
+    }
+
+    private <V> void run(Plain<V> plain, Callable<V> task) {
+        current.set(plain);
+        try {
+            plain.value = task.call();
+        } catch (Throwable thrown) {
+            plain.thrown = thrown;
+        }
+        synchronized (ended) {
+            ended.add(plain.id);
+            if (ended.size() > REMEMBERED) {
+                byId.remove(ended.remove());
+            }
+        }
+    }
+
+    LogicalThread<?> current() {
+        Plain<?> plain = current.get();
+        if (plain == null) {
+            plain = register();
+            current.set(plain);
+        }
+        return plain;
+    }
+
+    LogicalThread<?> find(String id) {
+        Plain<?> plain = byId.get(id);
+        if (plain == null) {
+            throw new IllegalArgumentException("no thread has the ID \"" + id + "\", or it ended too long ago");
+        }
+        return plain;
+    }
+
+    private <V> Plain<V> register() {
+        Plain<V> plain = new Plain<>("1-" + numbers.incrementAndGet());
+        byId.put(plain.id, plain);
+        return plain;
+    }
+
+    /** The outcome is read only after the thread has been joined. */
+    private static final class Plain<V> implements LogicalThread<V> {
+        final String id;
+        volatile Thread thread = Thread.currentThread();
+
+        @Nullable
+        V value;
+
+        @Nullable
+        Throwable thrown;
+
+        Plain(String id) {
+            this.id = id;
+        }
+
+        @Override
+        public String id() {
+            return id;
+        }
+
+        @Override
+        public void interrupt() {
+            thread.interrupt();
+        }
+
+        @Override
+        public boolean isAlive() {
+            return thread.isAlive();
+        }
+
+        @Override
+        public V join() throws InterruptedException, ExecutionException {
+            thread.join();
+            return outcome();
+        }
+
+        @Override
+        public V join(Duration limit) throws InterruptedException, ExecutionException, TimeoutException {
+            if (!thread.join(limit)) {
+                throw new TimeoutException("thread " + id + " is still running");
+            }
+            return outcome();
+        }
+
+        @SuppressWarnings("NullAway") // a task may return null
+        private V outcome() throws ExecutionException {
+            if (thrown != null) {
+                throw new ExecutionException(thrown);
+            }
+            return value;
+        }
+
+        @Override
+        public String toString() {
+            return "LogicalThread[" + id + "]";
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.model.Ref;
+import dev.weft.spi.Backends;
+import dev.weft.thread.Application;
+import dev.weft.thread.Frame;
+import dev.weft.values.Values;
+import dev.weft.wire.In;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's side: makes, loads and saves bodies, and runs requests on them. */
+final class Bodies implements Application {
+    private static final ScopedValue<Birth> BIRTH = ScopedValue.newInstance();
+
+    private final Catalog catalog;
+    private final Values values;
+    private final Messages messages;
+
+    /** The identity that the constructor now running is to take. */
+    private record Birth(Identity identity, Frame frame) {}
+
+    Bodies(Catalog catalog, Values values, Messages messages) {
+
+        this.catalog = catalog;
+        this.values = values;
+        this.messages = messages;
+    }
+
+    /** The identity of an instance whose constructor has just called Object's; null for a plain one. */
+    static @Nullable Identity identify(Object instance) {
+        Class<?> type = instance.getClass();
+        Birth birth = BIRTH.isBound() ? BIRTH.get() : null;
+        if (birth != null && birth.identity().type.type == type && birth.identity().body == null) {
+            birth.identity().body = instance;
+            birth.frame().bind(instance);
+            return birth.identity();
+        }
+        if (type.isAnnotationPresent(Shared.class) && !Backends.isConstructingInProcess()) {
+            throw new RefusedError(type.getName() + " is a shared class, and `new` would make an object that no other"
+                    + " process can find. Use Weft.get(" + type.getSimpleName() + ".class, key).");
+        }
+        return null;
+    }
+
+    @Override
+    public Object construct(Frame frame) throws Throwable {
+        Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
+        try {
+            return ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
+        } finally {
+            identity.left();
+        }
+    }
+
+    @Override
+    public Object load(Ref ref, byte[] state) {
+        Identity identity = new Identity(catalog.typeOf(ref), ref);
+        Object body = identity.type.blank(identity);
+        identity.body = body;
+        values.load(body, state);
+        return body;
+    }
+
+    @Override
+    public byte[] invoke(Frame frame, byte[] request) {
+        Identity identity = Identity.require(frame.body());
+        try {
+            In in = new In(request);
+            Operation operation = identity.type.operation(in.i64());
+            if (operation == null) {
+                return Messages.noSuchOperation();
+            }
+            return messages.returned(operation.run(frame, messages.arguments(in)), operation.resultName);
+        } catch (Throwable thrown) {
+            return failure(thrown);
+        } finally {
+            identity.left();
+        }
+    }
+
+    @Override
+    public boolean isSynchronized(Ref ref, byte[] request) {
+        Operation operation = catalog.typeOf(ref).operation(new In(request).i64());
+        return operation != null && operation.isSynchronized;
+    }
+
+    @Override
+    public byte[] failure(Throwable thrown) {
+        return messages.threw(thrown);
+    }
+
+    @Override
+    public byte[] save(Object body) {
+        return values.save(body);
+    }
+
+    @Override
+    public byte[] saveFields(Object body, byte[] base, long fields) {
+        return values.saveFields(body, base, fields);
+    }
+
+    @Override
+    public long concurrentFields(Object body) {
+        return values.concurrentFields(body);
+    }
+
+    @Override
+    public long restore(Object body, byte[] state, long keep) {
+        return values.restore(body, state, keep);
+    }
+
+    @Override
+    public boolean mustStay(Object body) {
+        Identity identity = Identity.require(body);
+        return identity.holdsLocks() || identity.type.usesTransients(body);
+    }
+}

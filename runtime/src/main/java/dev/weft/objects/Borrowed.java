@@ -1,0 +1,78 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Guards the copy that comes from reading another shared object's field: a change to it would be lost. */
+final class Borrowed implements InvocationHandler {
+    private final Object copy;
+    private final Operation field;
+
+    private Borrowed(Object copy, Operation field) {
+        this.copy = copy;
+        this.field = field;
+    }
+
+    /** The copy if it cannot be changed this way, or else a view of it that refuses changes, or else a refusal. */
+    static @Nullable Object guard(@Nullable Object copy, Operation field, Use use) {
+        if (copy == null || use == Use.PEEK || Immutables.isImmutable(copy)) {
+            return copy;
+        }
+        if (Immutables.holdsOnlyImmutables(copy)) {
+            if (use == Use.READ) {
+                return copy;
+            }
+            if (isCollection(field.fieldType())) {
+                return view(copy, field.fieldType(), field);
+            }
+        }
+        throw refusal(field);
+    }
+
+    private static boolean isCollection(Class<?> type) {
+        return type.isInterface()
+                && type.getName().startsWith("java.util.")
+                && Stream.of(Collection.class, Map.class, Iterator.class, Map.Entry.class)
+                        .anyMatch(kind -> kind.isAssignableFrom(type));
+    }
+
+    private static Object view(Object copy, Class<?> type, Operation field) {
+        return Proxy.newProxyInstance(
+                Borrowed.class.getClassLoader(), new Class<?>[] {type}, new Borrowed(copy, field));
+    }
+
+    /** The copy behind a view, for sending on; any other value as it is. */
+    static @Nullable Object unwrap(@Nullable Object value) {
+        return value instanceof Proxy && Proxy.getInvocationHandler(value) instanceof Borrowed view ? view.copy : value;
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, @Nullable Object[] arguments) throws Throwable {
+        if (!Use.onlyReads(method.getName()) && !Use.givesView(method.getName())) {
+            throw refusal(field);
+        }
+        Object result;
+        try {
+            result = method.invoke(copy, arguments);
+        } catch (InvocationTargetException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+        Class<?> type = result instanceof Map.Entry ? Map.Entry.class : method.getReturnType();
+        return result != null && isCollection(type) ? view(result, type, field) : result;
+    }
+
+    private static RefusedError refusal(Operation field) {
+        return new RefusedError(
+                "The field " + field.name + " was read from outside its shared object, which gives a copy,"
+                        + " and this code could change or lock that copy to no effect. Do that in a method of the object.");
+    }
+}

@@ -1,0 +1,93 @@
+package dev.weft.objects;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.Backend;
+import dev.weft.thread.Threads;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The public API, in a member of a cluster. */
+final class ClusterBackend implements Backend {
+    private final ObjectSpace space;
+    private final Threads threads;
+    private final String nodeName;
+    private final Function<Threads.Outcome, byte[]> encoder = this::encode;
+
+    ClusterBackend(ObjectSpace space, Threads threads, String nodeName) {
+        this.space = space;
+        this.threads = threads;
+        this.nodeName = nodeName;
+    }
+
+    @Override
+    public <T> T get(Class<T> type, String key) {
+        SharedType shared = SharedType.of(type);
+        return type.cast(shared.handle(Ref.of(shared.prefix, key)));
+    }
+
+    @Override
+    public String keyOf(Object shared) {
+        return Identity.require(shared).ref.key();
+    }
+
+    @Override
+    public boolean exists(Class<?> type, String key) {
+        return threads.exists(Ref.of(SharedType.of(type).prefix, key));
+    }
+
+    @Override
+    public boolean delete(Class<?> type, String key) {
+        return threads.delete(Ref.of(SharedType.of(type).prefix, key));
+    }
+
+    @Override
+    public List<String> keys(Class<?> type) {
+        return threads.refs(SharedType.of(type).type.getName()).stream()
+                .map(Ref::key)
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
+        Threads.Outcome outcome = threads.start(name, Objects.requireNonNull(task, "task"), encoder);
+        return new ThreadHandle<>(space, outcome.thread(), outcome);
+    }
+
+    private byte[] encode(Threads.Outcome outcome) {
+        Throwable thrown = outcome.thrown();
+        try {
+            return thrown != null
+                    ? space.messages.threw(thrown)
+                    : space.messages.returned(outcome.value(), "the result of thread " + outcome.thread());
+        } catch (RefusedError refused) {
+            return space.messages.threw(refused);
+        }
+    }
+
+    @Override
+    public LogicalThread<?> currentThread() {
+        return new ThreadHandle<>(space, threads.current(), null);
+    }
+
+    @Override
+    public LogicalThread<?> thread(String id) {
+        return new ThreadHandle<>(space, ThreadId.parse(id), null);
+    }
+
+    @Override
+    public long fencingToken(Object shared) {
+        return threads.fencingToken(Identity.require(shared).ref);
+    }
+
+    @Override
+    public String nodeName() {
+        return nodeName;
+    }
+}

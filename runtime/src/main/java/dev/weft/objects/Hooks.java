@@ -1,0 +1,250 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.loop.Attention;
+import dev.weft.model.Ref;
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import java.lang.invoke.MethodHandle;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls. The weaver finds each hook by its name. The common path of each is small enough for the JIT to
+ * inline, and those that throw {@code Throwable} pass on whatever application code threw.
+ */
+public final class Hooks {
+
+    /** Stands in for a frame in plain objects. Its masks are full, so nobody writes to it. */
+    private static final Frame PLAIN = new Frame(Ref.of("", ""));
+
+    private static final Use[] USES = Use.values();
+
+    static {
+        PLAIN.written = -1;
+        PLAIN.reached = -1;
+    }
+
+    /** What the JVM locks in place of a shared object. */
+    private record Hold(Threads threads, Ref ref) {}
+
+    private Hooks() {}
+
+    // Classes and identity
+
+    public static void initialised(Class<?> shared, @Nullable String refusal) {
+        Statics.check(shared, refusal);
+    }
+
+    @SuppressWarnings("DoNotCallSuggester")
+    public static void refuse(String message) {
+        throw new RefusedError(message);
+    }
+
+    public static @Nullable Identity constructing(Object instance) {
+        return Bodies.identify(instance);
+    }
+
+    public static void cloning(Object instance) {
+        if (Identity.of(instance) != null) {
+            refuse(instance.getClass().getName() + " is a shared class, and a clone would have no key. Get another"
+                    + " object with Weft.get, and copy the fields in a method.");
+        }
+    }
+
+    public static @Nullable Identity identity(Object instance) {
+        return Identity.of(instance);
+    }
+
+    /** {@code ==}. */
+    public static boolean same(@Nullable Object one, @Nullable Object other) {
+        return one == other
+                || (one != null && other != null && one.getClass() == other.getClass() && standForOne(one, other));
+    }
+
+    private static boolean standForOne(Object one, Object other) {
+        if (one instanceof ThreadHandle) {
+            return one.equals(other);
+        }
+        Identity identity = Identity.of(one);
+        return identity != null && identity.equals(Identity.of(other));
+    }
+
+    public static int identityHash(@Nullable Object value) {
+        Identity identity = Identity.of(value);
+        return identity != null
+                ? identity.hashCode()
+                : value instanceof ThreadHandle ? value.hashCode() : System.identityHashCode(value);
+    }
+
+    // Calls
+
+    /** The frame in which the calling thread may use this instance's fields, or null if it must {@link #call}. */
+    public static @Nullable Frame frameIn(@Nullable Identity identity) {
+        if (identity == null) {
+            return PLAIN;
+        }
+        Frame frame = identity.cached;
+        return frame != null && frame.running == Thread.currentThread() ? frame : identity.findFrame();
+    }
+
+    public static @Nullable Object call(Object target, String key, @Nullable Object[] arguments) throws Throwable {
+        Identity identity = Identity.require(target);
+        return ObjectSpace.current().calls.call(identity, identity.type.operation(key), arguments);
+    }
+
+    /** Whether this is a live body that the calling thread is not in. */
+    public static boolean isOutside(@Nullable Object outer) {
+        Identity identity = Identity.of(outer);
+        return identity != null && frameIn(identity) == null && identity.mayBeLive();
+    }
+
+    public static @Nullable Object inside(Object outer, MethodHandle method, Object self, @Nullable Object[] arguments)
+            throws Throwable {
+        return ObjectSpace.current()
+                .calls
+                .inside(Identity.require(outer), method.asFixedArity().bindTo(self), arguments);
+    }
+
+    // Fields
+
+    public static void written(Frame frame, long mask) {
+        if ((frame.written & mask) != mask) {
+            frame.written |= mask;
+        }
+    }
+
+    public static void reached(Frame frame, long mask) {
+        if ((frame.reached & mask) != mask) {
+            frame.reached |= mask;
+        }
+    }
+
+    public static boolean readsHere(@Nullable Object target, long mask) {
+        Frame frame = frameIn(Identity.of(target));
+        if (frame != null) {
+            reached(frame, mask);
+        }
+        return frame != null;
+    }
+
+    public static boolean writesHere(@Nullable Object target, long mask) {
+        Frame frame = frameIn(Identity.of(target));
+        if (frame != null) {
+            written(frame, mask);
+        }
+        return frame != null;
+    }
+
+    public static @Nullable Object read(Object target, String key, long mask, int use) throws Throwable {
+        Identity identity = Identity.require(target);
+        return ObjectSpace.current().calls.read(identity, identity.type.operation(key), mask, USES[use]);
+    }
+
+    public static void write(Object target, String key, @Nullable Object value) throws Throwable {
+        call(target, key, new @Nullable Object[] {value});
+    }
+
+    /** Before a Field, VarHandle, MethodHandle or field updater is applied to the target. */
+    public static void reflecting(Object accessor, @Nullable Object target) {
+        Identity identity = Identity.of(target);
+        if (identity == null || !Reflection.reachesField(accessor)) {
+            return;
+        }
+        Frame frame = frameIn(identity);
+        if (frame == null) {
+            throw new RefusedError("Reflection was used on a field of " + identity.ref
+                    + " from outside that object, where" + " its fields are blank. Call one of its methods instead.");
+        }
+        Reflection.note(frame, accessor);
+    }
+
+    // Monitors
+
+    /** Returns what the JVM is to lock. */
+    public static @Nullable Object enter(@Nullable Object lock) {
+        Identity identity = Identity.of(lock);
+        if (identity == null) {
+            return lock;
+        }
+        Hold hold = new Hold(ObjectSpace.current().threads, identity.ref);
+        hold.threads().enter(identity.ref);
+        return hold;
+    }
+
+    /** Before the JVM unlocks, unless an exception is under way. */
+    public static void releasing(Object locked) {
+        if (!(locked instanceof Hold)) {
+            checkpoint();
+        }
+    }
+
+    public static void exited(Object locked) {
+        if (locked instanceof Hold hold) {
+            hold.threads().exit(hold.ref());
+        }
+    }
+
+    public static void exitedAbruptly(Object locked) {
+        releasing(locked);
+        exited(locked);
+    }
+
+    public static void requireUnshared(@Nullable Object lock) {
+        Identity identity = Identity.of(lock);
+        if (identity != null) {
+            refuse(identity.ref
+                    + " was locked by code that no Java compiler wrote, which Weft cannot follow. Lock it in"
+                    + " a synchronized method, or from Java.");
+        }
+    }
+
+    public static void checkpoint() {
+        tell(Threads::checkpoint);
+    }
+
+    // The thread
+
+    public static void poll() {
+        if (Attention.wanted()) {
+            tell(Threads::poll);
+        }
+    }
+
+    public static void pollInHandler() {
+        if (Attention.wanted()) {
+            tell(Threads::pollInHandler);
+        }
+    }
+
+    /** After a call that may have blocked in the JDK, for so long that the process has lost its lease. */
+    public static void woke() {
+        tell(Threads::poll);
+    }
+
+    /** Takes and gives whether this run of the calling method has been exposed. */
+    public static boolean expose(boolean already) {
+        if (!already) {
+            tell(Threads::expose);
+        }
+        return true;
+    }
+
+    /** An error in a class's initialiser would ruin the class for healthy threads, so a death waits until it is over. */
+    private static void tell(Consumer<Threads> event) {
+        ObjectSpace space = ObjectSpace.installed();
+        if (space != null) {
+            try {
+                event.accept(space.threads);
+            } catch (RefusedError | VirtualMachineError other) {
+                throw other;
+            } catch (Error death) {
+                if (StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.noneMatch(frame -> frame.getMethodName().equals("<clinit>")))) {
+                    throw death;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.weft.objects;
+
+import dev.weft.model.Ref;
+import dev.weft.spi.SharedClasses;
+import dev.weft.thread.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shared object a Java instance stands for. Many instances may stand for one: any number of <em>handles</em>,
+ * whose fields are blank, and on its owner the <em>body</em>, which has its state. A body that the runtime has dropped
+ * acts as a handle.
+ */
+public final class Identity {
+    /** Caching a frame in an old object costs the collector more than a short call's few look-ups do. */
+    private static final int LOOKUPS_BEFORE_CACHING = 4;
+
+    final SharedType type;
+    final Ref ref;
+
+    /** The instance itself if it was made as a body; null in a handle. */
+    @Nullable
+    Object body;
+
+    /** Whether the runtime has said that this body is no longer the live one. */
+    volatile boolean dropped;
+
+    /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
+    @Nullable
+    Frame cached;
+
+    private int lookups;
+
+    /** Holds of ReentrantLocks that were taken in this body's frames. Changed under this object's monitor. */
+    private volatile int locks;
+
+    Identity(SharedType type, Ref ref) {
+        this.type = type;
+        this.ref = ref;
+    }
+
+    /** Null unless the value is a shared object. */
+    static @Nullable Identity of(@Nullable Object value) {
+        return value instanceof SharedObject shared ? shared.weft$identity() : null;
+    }
+
+    static Identity require(Object value) {
+        Identity identity = of(value);
+        if (identity == null) {
+            throw SharedClasses.notShared(value);
+        }
+        return identity;
+    }
+
+    /** The calling thread's innermost frame, if that is in this very body. */
+    @Nullable
+    Frame findFrame() {
+        Frame frame = body == null ? null : ObjectSpace.frame();
+        if (frame == null || !frame.ref().equals(ref) || frame.body() != body) {
+            return null;
+        }
+        if (++lookups > LOOKUPS_BEFORE_CACHING) {
+            cached = frame;
+        }
+        return frame;
+    }
+
+    /** A frame in this body has ended. */
+    void left() {
+        lookups = 0;
+        cached = null;
+    }
+
+    boolean mayBeLive() {
+        return body != null && !dropped;
+    }
+
+    synchronized void countLocks(int change) {
+        locks += change;
+    }
+
+    boolean holdsLocks() {
+        return locks > 0;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Identity identity && ref.equals(identity.ref);
+    }
+
+    @Override
+    public int hashCode() {
+        return ref.hashCode() & Integer.MAX_VALUE;
+    }
+}

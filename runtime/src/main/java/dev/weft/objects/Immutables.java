@@ -1,0 +1,146 @@
+package dev.weft.objects;
+
+import dev.weft.LogicalThread;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells values that cannot change, for which a copy is as good as the original. When in doubt, it says no. */
+public final class Immutables {
+    private static final Set<String> JDK_VALUES = Set.of("""
+            java.lang.String java.lang.Boolean java.lang.Character java.lang.Byte java.lang.Short java.lang.Integer
+            java.lang.Long java.lang.Float java.lang.Double java.lang.Class java.math.BigDecimal java.math.BigInteger
+            java.math.MathContext java.util.UUID java.util.Locale java.util.Currency java.util.HexFormat
+            java.util.OptionalInt java.util.OptionalLong java.util.OptionalDouble java.util.regex.Pattern java.net.URI
+            java.time.Instant java.time.Duration java.time.Period java.time.LocalDate java.time.LocalTime
+            java.time.LocalDateTime java.time.OffsetTime java.time.OffsetDateTime java.time.ZonedDateTime java.time.Year
+            java.time.YearMonth java.time.MonthDay java.time.ZoneId java.time.ZoneOffset java.time.ZoneRegion
+            java.time.format.DateTimeFormatter""".split("\\s+"));
+
+    private static final List<Class<?>> CONSTANT_KINDS = List.of(
+            Enum.class,
+            LogicalThread.class,
+            VarHandle.class,
+            MethodHandle.class,
+            Path.class,
+            java.nio.charset.Charset.class,
+            java.time.Clock.class,
+            java.util.Base64.Encoder.class,
+            java.util.Base64.Decoder.class,
+            java.util.concurrent.atomic.AtomicIntegerFieldUpdater.class,
+            java.util.concurrent.atomic.AtomicLongFieldUpdater.class,
+            AtomicReferenceFieldUpdater.class);
+
+    private static final Pattern READ_ONLY_COLLECTION = Pattern.compile(
+            "java\\.util\\.(ImmutableCollections\\$.*|Collections\\$(Unmodifiable|Empty|Singleton|Copies).*)");
+
+    private Immutables() {}
+
+    /** Whether this is the name of one of the JDK's immutable classes. */
+    public static boolean isJdkValue(String className) {
+        return JDK_VALUES.contains(className);
+    }
+
+    /** Whether nothing can be changed through the value, short of calling a shared object. */
+    static boolean isImmutable(@Nullable Object value) {
+        return value == null || isAtom(value) || (isFixed(value) && holdsOnlyImmutables(value));
+    }
+
+    /** Whether all that the value contains is immutable, though it may not be so itself. */
+    static boolean holdsOnlyImmutables(Object value) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Deque<Object> open = new ArrayDeque<>();
+        open.push(value);
+        while (!open.isEmpty()) {
+            Collection<?> parts = parts(open.pop());
+            if (parts == null) {
+                return false;
+            }
+            for (Object part : parts) {
+                if (part != null && !isAtom(part) && seen.add(part)) {
+                    if (!isFixed(part)) {
+                        return false;
+                    }
+                    open.push(part);
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean isAtom(Object value) {
+        return isJdkValue(value.getClass().getName())
+                || Identity.of(value) != null
+                || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isInstance(value));
+    }
+
+    /** Whether the value itself cannot change. A bare Object is there to be locked, which a copy does not allow. */
+    private static boolean isFixed(Object value) {
+        Class<?> type = value.getClass();
+        if (READ_ONLY_COLLECTION.matcher(type.getName()).matches()) {
+            return true;
+        }
+        return type != Object.class
+                && !type.isArray()
+                && fields(type).stream().allMatch(field -> Modifier.isFinal(field.getModifiers()));
+    }
+
+    /** Null if they cannot be seen. */
+    private static @Nullable Collection<?> parts(Object value) {
+        if (value instanceof Object[] array) {
+            return Arrays.asList(array);
+        }
+        if (value.getClass().getName().startsWith("java.")) {
+            if (value instanceof Collection<?> collection) {
+                return collection;
+            }
+            if (value instanceof Map<?, ?> map) {
+                return Stream.concat(map.keySet().stream(), map.values().stream())
+                        .toList();
+            }
+        }
+        List<@Nullable Object> parts = new ArrayList<>();
+        for (Field field : fields(value.getClass())) {
+            if (!field.getType().isPrimitive()) {
+                if (!field.trySetAccessible()) {
+                    return null;
+                }
+                parts.add(read(field, value));
+            }
+        }
+        return parts;
+    }
+
+    private static List<Field> fields(Class<?> type) {
+        return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
+                .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                .toList();
+    }
+
+    static @Nullable Object read(Field field, @Nullable Object target) {
+        try {
+            field.setAccessible(true);
+            return field.get(target);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.values.Values;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of requests and replies. A request is an operation's ID, then its arguments if it has any. A reply is a
+ * kind, then a value if that kind has one. Both travel inside links, which carry the version.
+ */
+final class Messages {
+    private static final byte NOTHING = 0;
+    private static final byte RETURNED = 1;
+    private static final byte THREW = 2;
+    private static final byte NO_SUCH_OPERATION = 3;
+
+    private static final byte[] NOTHING_REPLY = {NOTHING};
+
+    static final Object[] NO_ARGUMENTS = {};
+
+    private final Values values;
+
+    Messages(Values values) {
+        this.values = values;
+    }
+
+    byte[] request(Operation operation, @Nullable Object[] arguments) {
+        Out out = new Out().i64(operation.id);
+        if (arguments.length > 0) {
+            for (int i = 0; i < arguments.length; i++) {
+                arguments[i] = Borrowed.unwrap(arguments[i]);
+            }
+            values.write(out, arguments, operation.argumentsName);
+        }
+        return out.toBytes();
+    }
+
+    /** Reads what follows the ID. */
+    @Nullable
+    Object[] arguments(In request) {
+        return request.remaining() == 0 ? NO_ARGUMENTS : values.read(request);
+    }
+
+    byte[] returned(@Nullable Object value, String what) {
+        return value == null ? NOTHING_REPLY : reply(RETURNED, Objects.requireNonNull(Borrowed.unwrap(value)), what);
+    }
+
+    /** If the throwable cannot travel, a refusal that describes it goes instead. */
+    byte[] threw(Throwable thrown) {
+        String what = "the exception " + thrown.getClass().getName();
+        try {
+            return reply(THREW, thrown, what);
+        } catch (RefusedError refused) {
+            RefusedError instead = new RefusedError(refused.getMessage() + " It was: " + thrown);
+            instead.setStackTrace(thrown.getStackTrace());
+            return reply(THREW, instead, what);
+        }
+    }
+
+    static byte[] noSuchOperation() {
+        return new byte[] {NO_SUCH_OPERATION};
+    }
+
+    private byte[] reply(byte kind, Object value, String what) {
+        Out out = new Out().u8(kind);
+        values.write(out, new Object[] {value}, what);
+        return out.toBytes();
+    }
+
+    static boolean isThrown(byte[] reply) {
+        return reply[0] == THREW;
+    }
+
+    static boolean isNoSuchOperation(byte[] reply) {
+        return reply[0] == NO_SUCH_OPERATION;
+    }
+
+    /** What was returned or thrown. */
+    @Nullable
+    Object value(byte[] reply) {
+        return reply[0] == NOTHING ? null : values.read(new In(reply, 1, reply.length - 1))[0];
+    }
+
+    Throwable thrown(byte[] reply) {
+        return (Throwable) Objects.requireNonNull(value(reply));
+    }
+}

@@ -1,0 +1,96 @@
+package dev.weft.objects;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.Frame;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that can be asked of a shared object: a method, or the reading or writing of a field. */
+public final class Operation {
+    private static final MethodType SHAPE = MethodType.methodType(Object.class, Object.class, Object[].class);
+
+    /** Names it in requests. A hash of its name and types, so that it outlasts other changes to the class. */
+    final long id;
+
+    /** Names it in errors. */
+    final String name;
+
+    final String argumentsName;
+    final String resultName;
+
+    final boolean isSynchronized;
+
+    private final java.lang.reflect.Member member;
+    private final boolean writes;
+    private final long mask;
+    private @Nullable MethodHandle handle;
+
+    Operation(java.lang.reflect.Member member, boolean writes, String wireName) {
+        byte[] bytes = wireName.getBytes(StandardCharsets.UTF_8);
+        this.id = Ref.hash(bytes, 0, bytes.length);
+        this.member = member;
+        this.writes = writes;
+        this.name = member.getDeclaringClass().getName() + "." + member.getName();
+        this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
+        this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
+        this.mask = writes && !Modifier.isTransient(member.getModifiers()) ? 1L << SharedType.bit((Field) member) : 0;
+        this.isSynchronized = member instanceof Method method && method.isAnnotationPresent(WasSynchronized.class);
+    }
+
+    /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
+    public static String methodKey(String owner, String signature) {
+        return owner + "." + signature;
+    }
+
+    public static String getterKey(String owner, String field) {
+        return owner + "." + field;
+    }
+
+    public static String setterKey(String owner, String field) {
+        return owner + "." + field + "=";
+    }
+
+    boolean isMethod() {
+        return member instanceof Method;
+    }
+
+    Class<?> fieldType() {
+        return ((Field) member).getType();
+    }
+
+    /** Runs exactly this member, overridden or not, on the frame's body. */
+    @Nullable
+    Object run(Frame frame, @Nullable Object[] arguments) throws Throwable {
+        MethodHandle target = handle;
+        if (target == null) {
+            target = link();
+            handle = target;
+        }
+        if (Modifier.isTransient(member.getModifiers()) && !isMethod()) {
+            Hooks.expose(false);
+        }
+        frame.written |= mask;
+        return target.invokeExact(frame.body(), arguments);
+    }
+
+    private MethodHandle link() throws IllegalAccessException {
+        Class<?> owner = member.getDeclaringClass();
+        MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(owner, MethodHandles.lookup());
+        MethodHandle direct = member instanceof Method method
+                ? lookup.unreflectSpecial(method, owner).asFixedArity()
+                : writes ? lookup.unreflectSetter((Field) member) : lookup.unreflectGetter((Field) member);
+        return direct.asSpreader(Object[].class, direct.type().parameterCount() - 1)
+                .asType(SHAPE);
+    }
+
+    @Override
+    public String toString() {
+        return member.toString();
+    }
+}

@@ -1,0 +1,171 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.model.Ref;
+import dev.weft.spi.SharedClasses;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One shared class: makes its instances, and knows its operations. */
+public final class SharedType {
+    private static final ClassValue<SharedType> TYPES = new ClassValue<>() {
+        @Override
+        protected SharedType computeValue(Class<?> type) {
+            return new SharedType(type);
+        }
+    };
+
+    final Class<?> type;
+    final byte[] prefix;
+    private final MethodHandle constructor;
+    private final MethodHandle blank;
+    private final Map<String, Operation> byKey = new HashMap<>();
+    private final Long2ObjectOpenHashMap<Operation> byId = new Long2ObjectOpenHashMap<>();
+    private final List<Field> transients = new ArrayList<>();
+
+    /** An instance whose fields stay blank, to compare with. */
+    private final Object unused;
+
+    private SharedType(Class<?> type) {
+        this.type = type;
+        this.prefix = Ref.prefix(type.getName());
+        Constructor<?> plain = SharedClasses.constructor(type);
+        Statics.initialise(type);
+        try {
+            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+            constructor = lookup.unreflectConstructor(plain).asType(MethodType.methodType(Object.class));
+            blank = lookup.findConstructor(type, MethodType.methodType(void.class, Identity.class))
+                    .asType(MethodType.methodType(Object.class, Identity.class));
+        } catch (ReflectiveOperationException e) {
+            throw new RefusedError(
+                    type.getName() + " was loaded without Weft's changes, so its calls would stay in this"
+                            + " process. Put it in the application jar, or start the JVM with Weft's -javaagent.");
+        }
+        Set<Class<?>> line = new LinkedHashSet<>();
+        for (Class<?> next = type; SharedObject.class.isAssignableFrom(next); next = next.getSuperclass()) {
+            line.add(next);
+        }
+        for (Class<?> owner : List.copyOf(line)) {
+            addInterfaces(owner, line);
+        }
+        line.forEach(this::addMembers);
+        unused = handle(Ref.of(prefix, ""));
+    }
+
+    static SharedType of(Class<?> type) {
+        return TYPES.get(type);
+    }
+
+    /** A saved field's bit in a frame's masks: superclasses' fields come first, and each class's go by name. */
+    public static int bit(Field field) {
+        int before = 0;
+        for (Class<?> owner = field.getDeclaringClass(); owner != null; owner = owner.getSuperclass()) {
+            for (Field other : owner.getDeclaredFields()) {
+                if ((other.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
+                        && (owner != field.getDeclaringClass()
+                                || other.getName().compareTo(field.getName()) < 0)) {
+                    before++;
+                }
+            }
+        }
+        return Math.min(before, Long.SIZE - 1);
+    }
+
+    private static void addInterfaces(Class<?> type, Set<Class<?>> line) {
+        for (Class<?> parent : type.getInterfaces()) {
+            if (!parent.getName().startsWith("java.") && line.add(parent)) {
+                addInterfaces(parent, line);
+            }
+        }
+    }
+
+    private void addMembers(Class<?> owner) {
+        String internal = owner.getName().replace('.', '/');
+        for (Method method : owner.getDeclaredMethods()) {
+            if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0 && !method.isBridge()) {
+                String signature = method.getName()
+                        + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                                .descriptorString();
+                add(Operation.methodKey(internal, signature), method, false, signature);
+            }
+        }
+        for (Field field : owner.getDeclaredFields()) {
+            if (!Modifier.isStatic(field.getModifiers()) && field.getType() != Identity.class) {
+                String signature = field.getName() + ":" + field.getType().descriptorString();
+                add(Operation.getterKey(internal, field.getName()), field, false, signature);
+                add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
+                if (Modifier.isTransient(field.getModifiers())) {
+                    field.setAccessible(true);
+                    transients.add(field);
+                }
+            }
+        }
+    }
+
+    /** Only an overridden or hidden member has its class in its ID, so members may move between superclasses. */
+    private void add(String key, java.lang.reflect.Member member, boolean writes, String signature) {
+        Operation operation = new Operation(member, writes, signature);
+        if (byId.containsKey(operation.id)) {
+            operation = new Operation(member, writes, member.getDeclaringClass().getName() + "." + signature);
+        }
+        byId.put(operation.id, operation);
+        byKey.put(key.intern(), operation);
+    }
+
+    Operation operation(String key) {
+        return Objects.requireNonNull(byKey.get(key), key);
+    }
+
+    /** Null if this version of the class has none such. */
+    @Nullable
+    Operation operation(long id) {
+        return byId.get(id);
+    }
+
+    Object construct() throws Throwable {
+        return constructor.invokeExact();
+    }
+
+    /** An instance on which no constructor has run. */
+    Object blank(Identity identity) {
+        try {
+            return blank.invokeExact(identity);
+        } catch (Throwable thrown) {
+            throw SharedClasses.rethrow(thrown);
+        }
+    }
+
+    Object handle(Ref ref) {
+        return blank(new Identity(this, ref));
+    }
+
+    /** Whether any transient field is other than null, zero or false. */
+    boolean usesTransients(Object body) {
+        try {
+            for (Field field : transients) {
+                if (field.getType().isPrimitive()
+                        ? !field.get(body).equals(field.get(unused))
+                        : field.get(body) != null) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

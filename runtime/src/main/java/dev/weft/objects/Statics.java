@@ -1,0 +1,78 @@
+package dev.weft.objects;
+
+import dev.weft.PerProcess;
+import dev.weft.RefusedError;
+import dev.weft.spi.SharedClasses;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a shared class whose statics or thread-locals would silently differ from node to node. */
+public final class Statics {
+    /** The JVM gives an initialiser's error only to the first who asks, so it is kept for the others. */
+    private static final Map<Class<?>, String> REFUSED = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private Statics() {}
+
+    /** The cause and the fix for a static field that can change. */
+    public static String mutable(String field) {
+        return "the static field " + field + " can change, and each process would have its own. Keep the value in a"
+                + " shared object, make it an immutable constant, or mark it @PerProcess.";
+    }
+
+    /** Runs at the end of the class's initialiser, when its constants have their values. */
+    static void check(Class<?> type, @Nullable String foundByWeaver) {
+        String cause = foundByWeaver != null ? foundByWeaver : cause(type);
+        if (cause != null) {
+            String message = "The shared class " + type.getName() + " is refused: " + cause;
+            REFUSED.put(type, message);
+            throw new RefusedError(message);
+        }
+    }
+
+    static void initialise(Class<?> type) {
+        try {
+            Class.forName(type.getName(), true, type.getClassLoader());
+        } catch (ClassNotFoundException | NoClassDefFoundError e) {
+            for (Class<?> next = type; next != null; next = next.getSuperclass()) {
+                String message = REFUSED.get(next);
+                if (message != null) {
+                    throw new RefusedError(message);
+                }
+            }
+            throw SharedClasses.rethrow(e);
+        }
+    }
+
+    private static @Nullable String cause(Class<?> type) {
+        if (type.isAnnotationPresent(PerProcess.class)) {
+            return null;
+        }
+        for (Field field : type.getDeclaredFields()) {
+            if (field.isSynthetic() || field.isAnnotationPresent(PerProcess.class)) {
+                continue;
+            }
+            if (ThreadLocal.class.isAssignableFrom(field.getType()) || field.getType() == ScopedValue.class) {
+                return "the thread-local " + field.getName() + " would not follow a thread from node to node. Pass the"
+                        + " value as an argument, or mark the field @PerProcess.";
+            }
+            if (Modifier.isStatic(field.getModifiers()) && !isLogger(field.getType()) && !isConstant(field)) {
+                return mutable(field.getName());
+            }
+        }
+        return null;
+    }
+
+    private static boolean isLogger(Class<?> type) {
+        return type.getSimpleName().endsWith("Logger") || type.getName().endsWith(".logging.Log");
+    }
+
+    /** The weaver has checked that the class only reads its arrays. */
+    private static boolean isConstant(Field field) {
+        return Modifier.isFinal(field.getModifiers())
+                && (field.getType().isArray() || Immutables.isImmutable(Immutables.read(field, null)));
+    }
+}

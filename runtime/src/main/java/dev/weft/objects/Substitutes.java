@@ -1,0 +1,198 @@
+package dev.weft.objects;
+
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicMarkableReference;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.concurrent.atomic.AtomicStampedReference;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls in place of JDK methods that would not see through a handle, or that release a lock. Each public
+ * method here replaces the one of the same name; an instance method's receiver is its first parameter.
+ */
+@SuppressWarnings({"WaitNotInLoop", "LockNotBeforeTry"}) // the application's code has the loops and the try blocks
+public final class Substitutes {
+    private Substitutes() {}
+
+    // Monitors
+
+    public static void wait(Object monitor) throws InterruptedException {
+        wait(monitor, 0, 0);
+    }
+
+    public static void wait(Object monitor, long millis) throws InterruptedException {
+        wait(monitor, millis, 0);
+    }
+
+    public static void wait(Object monitor, long millis, int nanos) throws InterruptedException {
+        Identity identity = Identity.of(monitor);
+        if (identity == null) {
+            Hooks.checkpoint();
+            monitor.wait(millis, nanos);
+        } else if (millis < 0) {
+            throw new IllegalArgumentException("timeout value is negative");
+        } else if (nanos < 0 || nanos > 999_999) {
+            throw new IllegalArgumentException("nanosecond timeout value out of range");
+        } else {
+            long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
+            // A wait of over a century has no limit, and no deadline that could overflow.
+            threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+        }
+    }
+
+    public static void timedWait(TimeUnit unit, Object monitor, long timeout) throws InterruptedException {
+        if (timeout > 0) {
+            wait(monitor, unit.toMillis(timeout), (int) (unit.toNanos(timeout) % 1_000_000));
+        }
+    }
+
+    public static void notify(Object monitor) {
+        Identity identity = Identity.of(monitor);
+        if (identity == null) {
+            monitor.notify();
+        } else {
+            threads().signal(identity.ref, false);
+        }
+    }
+
+    public static void notifyAll(Object monitor) {
+        Identity identity = Identity.of(monitor);
+        if (identity == null) {
+            monitor.notifyAll();
+        } else {
+            threads().signal(identity.ref, true);
+        }
+    }
+
+    public static boolean holdsLock(Object monitor) {
+        Identity identity = Identity.of(monitor);
+        return identity == null ? Thread.holdsLock(monitor) : threads().holds(identity.ref);
+    }
+
+    private static Threads threads() {
+        return ObjectSpace.current().threads;
+    }
+
+    // Locks, which belong to a Java thread and are not saved as held
+
+    public static void lock(Lock lock) {
+        lock.lock();
+        count(lock, 1);
+    }
+
+    public static void lockInterruptibly(Lock lock) throws InterruptedException {
+        lock.lockInterruptibly();
+        count(lock, 1);
+    }
+
+    public static boolean tryLock(Lock lock) {
+        boolean locked = lock.tryLock();
+        count(lock, locked ? 1 : 0);
+        return locked;
+    }
+
+    public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
+        boolean locked = lock.tryLock(time, unit);
+        count(lock, locked ? 1 : 0);
+        return locked;
+    }
+
+    public static void unlock(Lock lock) {
+        try {
+            Hooks.checkpoint();
+        } finally {
+            lock.unlock();
+            count(lock, -1);
+        }
+    }
+
+    private static void count(Lock lock, int change) {
+        Frame frame = ObjectSpace.frame();
+        if (change != 0 && frame != null && Identity.of(lock) == null) {
+            Identity.require(frame.body()).countLocks(change);
+            threads().pin(change);
+        }
+    }
+
+    // Identity
+
+    public static int identityHashCode(@Nullable Object value) {
+        return Hooks.identityHash(value);
+    }
+
+    public static String toIdentityString(Object value) {
+        return value.getClass().getName() + "@" + Integer.toHexString(Hooks.identityHash(value));
+    }
+
+    public static boolean compareAndSet(AtomicReference<Object> atomic, Object expected, Object value) {
+        return Hooks.same(compareAndExchange(atomic, expected, value), expected);
+    }
+
+    public static boolean weakCompareAndSetPlain(AtomicReference<Object> atomic, Object expected, Object value) {
+        return compareAndSet(atomic, expected, value);
+    }
+
+    public static boolean weakCompareAndSetVolatile(AtomicReference<Object> atomic, Object expected, Object value) {
+        return compareAndSet(atomic, expected, value);
+    }
+
+    public static Object compareAndExchange(AtomicReference<Object> atomic, Object expected, Object value) {
+        return exchange(expected, instance -> atomic.compareAndExchange(instance, value));
+    }
+
+    public static boolean compareAndSet(
+            AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
+        return Hooks.same(compareAndExchange(atomics, index, expected, value), expected);
+    }
+
+    public static Object compareAndExchange(
+            AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
+        return exchange(expected, instance -> atomics.compareAndExchange(index, instance, value));
+    }
+
+    public static boolean compareAndSet(
+            AtomicReferenceFieldUpdater<Object, Object> updater, Object target, Object expected, Object value) {
+        return set(expected, () -> updater.get(target), instance -> updater.compareAndSet(target, instance, value));
+    }
+
+    public static boolean compareAndSet(
+            AtomicStampedReference<Object> atomic, Object expected, Object value, int stamp, int newStamp) {
+        return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, stamp, newStamp));
+    }
+
+    public static boolean compareAndSet(
+            AtomicMarkableReference<Object> atomic, Object expected, Object value, boolean mark, boolean newMark) {
+        return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, mark, newMark));
+    }
+
+    /** Tries again while what it finds is another instance that stands for the expected object. */
+    private static Object exchange(Object expected, Function<Object, Object> attempt) {
+        Object instance = expected;
+        Object found = attempt.apply(instance);
+        while (found != instance && Hooks.same(found, expected)) {
+            instance = found;
+            found = attempt.apply(instance);
+        }
+        return found;
+    }
+
+    private static boolean set(Object expected, Supplier<Object> current, Predicate<Object> attempt) {
+        Object instance = expected;
+        while (!attempt.test(instance)) {
+            Object found = current.get();
+            if (found == instance || !Hooks.same(found, expected)) {
+                return false;
+            }
+            instance = found;
+        }
+        return true;
+    }
+}

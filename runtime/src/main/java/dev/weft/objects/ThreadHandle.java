@@ -1,0 +1,85 @@
+package dev.weft.objects;
+
+import dev.weft.LogicalThread;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Threads;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A logical thread, as applications hold it. Handles with one ID are equal. */
+final class ThreadHandle<V> implements LogicalThread<V> {
+    private final ObjectSpace space;
+    private final ThreadId id;
+
+    /** Only in the handle that {@code Weft.start} gave, which can be joined however long ago the thread ended. */
+    private final Threads.@Nullable Outcome started;
+
+    ThreadHandle(ObjectSpace space, ThreadId id, Threads.@Nullable Outcome started) {
+        this.space = space;
+        this.id = id;
+        this.started = started;
+    }
+
+    @Override
+    public String id() {
+        return id.toString();
+    }
+
+    @Override
+    public void interrupt() {
+        space.threads.interrupt(id);
+    }
+
+    @Override
+    public boolean isAlive() {
+        return started != null ? !started.isDone() : space.threads.isAlive(id);
+    }
+
+    @Override
+    public V join() throws InterruptedException, ExecutionException {
+        try {
+            return join(Long.MAX_VALUE);
+        } catch (TimeoutException e) {
+            throw new IllegalStateException("a join without a limit timed out", e);
+        }
+    }
+
+    @Override
+    public V join(Duration limit) throws InterruptedException, ExecutionException, TimeoutException {
+        return join(Math.max(0, TimeUnit.NANOSECONDS.convert(limit)));
+    }
+
+    @SuppressWarnings({"unchecked", "NullAway"}) // a task may return null
+    private V join(long nanos) throws InterruptedException, ExecutionException, TimeoutException {
+        Threads.Outcome outcome = started;
+        if (outcome == null) {
+            outcome = space.threads.join(id, nanos);
+        } else {
+            outcome.await(nanos);
+        }
+        byte[] reply = outcome.encoded();
+        Throwable thrown = reply != null && Messages.isThrown(reply) ? space.messages.thrown(reply) : outcome.thrown();
+        if (thrown != null) {
+            throw new ExecutionException(thrown);
+        }
+        return (V) (reply == null ? outcome.value() : space.messages.value(reply));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ThreadHandle<?> handle && id.equals(handle.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode() & Integer.MAX_VALUE;
+    }
+
+    @Override
+    public String toString() {
+        return "LogicalThread[" + id + "]";
+    }
+}

@@ -1,0 +1,50 @@
+package dev.weft.objects;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/** Joins the stack traces of a chain's frames into what one process would have shown. */
+final class Traces {
+    /** Past this many elements, further callers are left out: each hop would copy them all again. */
+    private static final int MAX_ELEMENTS = 256;
+
+    private static final List<String> RUNTIME =
+            List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.");
+
+    private Traces() {}
+
+    /** Adds the calling frame to the trace of a throwable that has just come back from the operation. */
+    static Throwable stitch(Throwable thrown, Operation operation) {
+        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
+            cause.setStackTrace(innermostFrame(cause).toArray(StackTraceElement[]::new));
+        }
+        List<StackTraceElement> trace = innermostFrame(thrown);
+        if (trace.size() < MAX_ELEMENTS) {
+            List<StackTraceElement> here = innermostFrame(new Throwable());
+            // A method's prologue made the call, and the method is in the trace already.
+            trace.addAll(
+                    here.subList(operation.isMethod() && !trace.isEmpty() && !here.isEmpty() ? 1 : 0, here.size()));
+        }
+        thrown.setStackTrace(trace.toArray(StackTraceElement[]::new));
+        return thrown;
+    }
+
+    /** The application's elements, down to where the runtime entered a shared object. */
+    private static List<StackTraceElement> innermostFrame(Throwable thrown) {
+        List<StackTraceElement> kept = new ArrayList<>();
+        for (StackTraceElement element : thrown.getStackTrace()) {
+            String type = element.getClassName();
+            if (type.equals(Bodies.class.getName())) {
+                break;
+            }
+            if (RUNTIME.stream().noneMatch(type::startsWith)) {
+                kept.add(element);
+            }
+        }
+        return kept;
+    }
+}

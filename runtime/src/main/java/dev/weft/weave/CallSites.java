@@ -1,0 +1,151 @@
+package dev.weft.weave;
+
+import dev.weft.objects.IdentityMap;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Arrays;
+import java.util.Set;
+
+/** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
+final class CallSites {
+    static final String JDK_IDENTITY_MAP = "java/util/IdentityHashMap";
+    static final ClassDesc IDENTITY_MAP = Names.desc(IdentityMap.class);
+
+    /** Classes whose methods reach the fields of their first argument. */
+    private static final Set<String> REFLECTIVE = Names.words("""
+            java/lang/reflect/Field java/lang/invoke/VarHandle java/lang/invoke/MethodHandle sun/misc/Unsafe
+            java/util/concurrent/atomic/AtomicIntegerFieldUpdater java/util/concurrent/atomic/AtomicLongFieldUpdater
+            java/util/concurrent/atomic/AtomicReferenceFieldUpdater""");
+
+    private static final Set<String> BLOCKING = Names.words("""
+            sleep join timedJoin timedWait park parkNanos parkUntil await awaitNanos awaitUntil awaitUninterruptibly
+            awaitAdvance arriveAndAwaitAdvance awaitTermination invokeAll invokeAny exchange""");
+    private static final Set<String> BLOCKING_IN_QUEUES =
+            Names.words("take takeFirst takeLast put putFirst putLast poll offer transfer get");
+
+    private CallSites() {}
+
+    /** Whether a call of this method is changed, so that a method reference to it must be too. */
+    static boolean isWoven(WovenClass in, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        return in.purity.exposes(owner, name, type)
+                || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
+                || blocks(owner, name)
+                || REFLECTIVE.contains(owner)
+                || owner.equals(JDK_IDENTITY_MAP);
+    }
+
+    static void weave(MethodWeaver site, int index, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        MethodTypeDesc type = call.typeSymbol();
+        if (site.owner.purity.exposes(owner, name, type) && !interruptsItself(site, index, call)) {
+            site.expose();
+        }
+        if (awaitsCondition(owner, name)) {
+            site.hook("checkpoint");
+        }
+        if (REFLECTIVE.contains(owner)
+                && call.opcode() != Opcode.INVOKESTATIC
+                && !name.equals("equals")
+                && type.parameterCount() > 0
+                && site.owner.hierarchy.mayBeShared(type.parameterType(0))
+                && site.mayBeShared(index, 1)) {
+            checkReflection(site, type);
+        }
+        var substitution = Substitutions.find(site.owner.hierarchy, call.opcode(), owner, name, type);
+        if (substitution != null) {
+            substitution.call(site.code);
+        } else if (name.equals(Names.CONSTRUCTOR)) {
+            construct(site, call, site.operands.input(index, 0).isThis);
+        } else if (call.opcode() == Opcode.INVOKESPECIAL
+                && site.owner.shareable
+                && !site.owner.hierarchy.isWoven(owner)) {
+            callJdkSuper(site, call);
+        } else {
+            site.code.with(call);
+        }
+        // A lock that has been taken must reach its try block, so nothing is thrown after lock().
+        if (blocks(owner, name)) {
+            site.hook("woke");
+        }
+    }
+
+    private static boolean blocks(String owner, String name) {
+        return BLOCKING.contains(name)
+                ? owner.startsWith("java/util/concurrent/") || owner.equals("java/lang/Thread")
+                : (name.equals("wait") && owner.equals(Names.OBJECT))
+                        || (BLOCKING_IN_QUEUES.contains(name)
+                                && owner.matches(
+                                        "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
+    }
+
+    private static boolean awaitsCondition(String owner, String name) {
+        return owner.equals("java/util/concurrent/locks/Condition") && name.startsWith("await");
+    }
+
+    private static boolean interruptsItself(MethodWeaver site, int index, InvokeInstruction call) {
+        return call.name().equalsString("interrupt")
+                && site.listing.at(index - 1) instanceof InvokeInstruction before
+                && before.owner().name().equalsString("java/lang/Thread")
+                && before.name().equalsString("currentThread");
+    }
+
+    /** Shows the hook the receiver and the first argument, and leaves the stack as it was. */
+    private static void checkReflection(MethodWeaver site, MethodTypeDesc type) {
+        int[] slots = new int[type.parameterCount()];
+        for (int i = slots.length - 1; i > 0; i--) {
+            TypeKind kind = TypeKind.from(type.parameterType(i));
+            slots[i] = site.newLocal(kind);
+            site.code.storeLocal(kind, slots[i]);
+        }
+        site.code.dup2();
+        site.hook("reflecting");
+        for (int i = 1; i < slots.length; i++) {
+            site.code.loadLocal(TypeKind.from(type.parameterType(i)), slots[i]);
+        }
+    }
+
+    private static void construct(MethodWeaver site, InvokeInstruction call, boolean onThis) {
+        if (!onThis && call.owner().name().equalsString(JDK_IDENTITY_MAP)) {
+            site.code.invokespecial(IDENTITY_MAP, Names.CONSTRUCTOR, call.typeSymbol());
+            return;
+        }
+        site.code.with(call);
+        site.initialised |= onThis;
+        if (onThis && site.owner.root && call.owner().name().equalsString(site.owner.superclass())) {
+            site.code.aload(0).dup();
+            site.hook("constructing");
+            site.code.putfield(site.owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
+        }
+    }
+
+    private static void callJdkSuper(MethodWeaver site, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        switch (call.name().stringValue() + call.type().stringValue()) {
+            case String method
+            when method.equals("equals(Ljava/lang/Object;)Z") && isObjects(owner, "equals") -> site.hook("same");
+            case String method
+            when method.equals("hashCode()I") && isObjects(owner, "hashCode") -> site.hook("identityHash");
+            case "clone()Ljava/lang/Object;" -> {
+                site.code.dup();
+                site.hook("cloning");
+                site.code.with(call);
+            }
+            default -> site.code.with(call);
+        }
+    }
+
+    /** Whether an unwoven class has Object's own {@code equals} or {@code hashCode}. */
+    static boolean isObjects(String unwoven, String method) {
+        try {
+            return Arrays.stream(Class.forName(Names.dotted(unwoven), false, CallSites.class.getClassLoader())
+                            .getMethods())
+                    .anyMatch(found -> found.getName().equals(method) && found.getDeclaringClass() == Object.class);
+        } catch (ClassNotFoundException e) {
+            throw new IllegalArgumentException("its superclass " + Names.dotted(unwoven) + " is missing", e);
+        }
+    }
+}

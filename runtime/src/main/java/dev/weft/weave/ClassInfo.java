@@ -1,0 +1,95 @@
+package dev.weft.weave;
+
+import dev.weft.Shared;
+import java.lang.classfile.AttributedElement;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.constant.ClassDesc;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the weaver needs to know of a class other than the one in hand, read from its class file.
+ *
+ * @param woven false for the classes of the JDK and the runtime
+ * @param annotated whether it carries {@code @Shared} itself
+ * @param natives the names of its native methods
+ */
+record ClassInfo(
+        String name,
+        int flags,
+        @Nullable String superclass,
+        List<String> interfaces,
+        List<FieldInfo> fields,
+        Set<String> natives,
+        boolean woven,
+        boolean annotated) {
+
+    record FieldInfo(String owner, String name, ClassDesc type, int flags) {
+        boolean is(int flag) {
+            return (flags & flag) != 0;
+        }
+
+        boolean isState() {
+            return !is(ClassFile.ACC_STATIC | ClassFile.ACC_TRANSIENT);
+        }
+    }
+
+    static ClassInfo of(ClassModel model, boolean woven) {
+        String name = model.thisClass().asInternalName();
+        List<String> interfaces = new ArrayList<>();
+        for (ClassEntry entry : model.interfaces()) {
+            interfaces.add(entry.asInternalName());
+        }
+        List<FieldInfo> fields = new ArrayList<>();
+        for (FieldModel field : model.fields()) {
+            fields.add(new FieldInfo(
+                    name,
+                    field.fieldName().stringValue(),
+                    field.fieldTypeSymbol(),
+                    field.flags().flagsMask()));
+        }
+        Set<String> natives = new HashSet<>();
+        for (MethodModel method : model.methods()) {
+            if ((method.flags().flagsMask() & ClassFile.ACC_NATIVE) != 0) {
+                natives.add(method.methodName().stringValue());
+            }
+        }
+        return new ClassInfo(
+                name,
+                model.flags().flagsMask(),
+                model.superclass().map(ClassEntry::asInternalName).orElse(null),
+                interfaces,
+                fields,
+                Set.copyOf(natives),
+                woven,
+                hasAnnotation(model, Shared.class));
+    }
+
+    /** Stands in for a class that is not there, such as a library's optional dependency. */
+    static ClassInfo missing(String name) {
+        return new ClassInfo(name, ClassFile.ACC_INTERFACE, Names.OBJECT, List.of(), List.of(), Set.of(), false, false);
+    }
+
+    static boolean hasAnnotation(AttributedElement element, Class<?> annotation) {
+        var visible = element.findAttribute(Attributes.runtimeVisibleAnnotations());
+        return visible.isPresent()
+                && visible.get().annotations().stream()
+                        .anyMatch(found -> found.className().equalsString(annotation.descriptorString()));
+    }
+
+    boolean is(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    boolean isInterface() {
+        return is(ClassFile.ACC_INTERFACE);
+    }
+}

@@ -1,0 +1,230 @@
+package dev.weft.weave;
+
+import dev.weft.Shared;
+import dev.weft.objects.Immutables;
+import dev.weft.weave.ClassInfo.FieldInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers questions about the classes that one loader sees, without loading any.
+ *
+ * <p>A class is <em>shared</em> if it or a superclass has {@code @Shared}. It is <em>shareable</em> if it is shared or a
+ * woven ancestor of a shared class: its methods and fields may then belong to a shared object.
+ */
+final class Hierarchy implements ClassHierarchyResolver {
+    private static final String ANNOTATION = Shared.class.descriptorString();
+
+    private final Function<String, byte @Nullable []> wovenClasses;
+    private final ClassLoader otherClasses;
+    private final Ancestors ancestors;
+    private final Map<String, ClassInfo> infos = new ConcurrentHashMap<>();
+
+    Hierarchy(Function<String, byte @Nullable []> wovenClasses, ClassLoader otherClasses, Ancestors ancestors) {
+        this.wovenClasses = wovenClasses;
+        this.otherClasses = otherClasses;
+        this.ancestors = ancestors;
+    }
+
+    /** Finds the shared classes, so that their ancestors are known even if those load first. */
+    void scan(ClassPath classPath) {
+        for (String name : classPath.names()) {
+            byte[] bytes = Objects.requireNonNull(classPath.read(name));
+            if (new String(bytes, StandardCharsets.ISO_8859_1).contains(ANNOTATION) && isShared(name)) {
+                addAncestors(name);
+            }
+        }
+    }
+
+    /** Returns a superclass for which it is too late, if there is one. */
+    @Nullable
+    String addAncestors(String name) {
+        String late = null;
+        for (String parent : parents(info(name))) {
+            ClassInfo info = info(parent);
+            if (info.woven()) {
+                boolean added = isShared(parent) || ancestors.add(parent);
+                String above = addAncestors(parent);
+                late = !added && !info.isInterface() ? parent : above != null ? above : late;
+            }
+        }
+        return late;
+    }
+
+    /** Takes the class in hand as it is, since it may have no class file. */
+    ClassInfo define(ClassModel model) {
+        ClassInfo info = ClassInfo.of(model, true);
+        infos.put(info.name(), info);
+        return info;
+    }
+
+    ClassInfo info(String name) {
+        ClassInfo info = infos.get(name);
+        if (info == null) {
+            info = read(name);
+            infos.put(name, info);
+        }
+        return info;
+    }
+
+    private ClassInfo read(String name) {
+        byte[] bytes = name.startsWith("java/") || Names.isWeft(name) ? null : wovenClasses.apply(name);
+        boolean woven = bytes != null;
+        if (bytes == null) {
+            bytes = classFile(otherClasses, name);
+        }
+        return bytes == null
+                ? ClassInfo.missing(name)
+                : ClassInfo.of(ClassFile.of().parse(bytes), woven);
+    }
+
+    static byte @Nullable [] classFile(ClassLoader loader, String name) {
+        try (InputStream in = loader.getResourceAsStream(name + ".class")) {
+            return in == null ? null : in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public ClassHierarchyInfo getClassInfo(ClassDesc type) {
+        ClassInfo info = info(Names.of(type));
+        return info.isInterface()
+                ? ClassHierarchyInfo.ofInterface()
+                : ClassHierarchyInfo.ofClass(
+                        info.superclass() == null ? null : ClassDesc.ofInternalName(info.superclass()));
+    }
+
+    boolean isWoven(String name) {
+        return !name.startsWith("java/") && !name.startsWith("[") && info(name).woven();
+    }
+
+    /** The class and its superclasses, as far as they are woven. */
+    List<ClassInfo> wovenChain(String name) {
+        List<ClassInfo> chain = new ArrayList<>();
+        for (String next = name;
+                next != null && isWoven(next);
+                next = info(next).superclass()) {
+            chain.add(info(next));
+        }
+        return chain;
+    }
+
+    boolean isShared(String name) {
+        for (ClassInfo info : wovenChain(name)) {
+            if (info.annotated() && !info.is(ClassFile.ACC_INTERFACE | ClassFile.ACC_ENUM)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isShareable(String name) {
+        return isWoven(name) && (isShared(name) || ancestors.contains(name));
+    }
+
+    /** Whether a value of this static type can be a shared object. Null stands for an unknown type. */
+    boolean mayBeShared(@Nullable ClassDesc type) {
+        if (type == null || type.equals(ConstantDescs.CD_Object)) {
+            return true;
+        }
+        if (!type.isClassOrInterface() || Immutables.isJdkValue(Names.dotted(Names.of(type)))) {
+            return false;
+        }
+        ClassInfo info = info(Names.of(type));
+        return info.isInterface() || (info.woven() ? isShareable(info.name()) : isStateless(info.name()));
+    }
+
+    /** Whether neither the class nor a superclass has an instance field. */
+    boolean isStateless(String name) {
+        ClassInfo info = info(name);
+        return info.fields().stream().allMatch(field -> field.is(ClassFile.ACC_STATIC))
+                && (info.superclass() == null || isStateless(info.superclass()));
+    }
+
+    boolean isSubtype(String name, String ancestor) {
+        return name.equals(ancestor)
+                || (!name.startsWith("[")
+                        && parents(info(name)).stream().anyMatch(parent -> isSubtype(parent, ancestor)));
+    }
+
+    /** The field that an instruction means. */
+    @Nullable
+    FieldInfo field(String owner, String name) {
+        ClassInfo info = info(owner);
+        for (FieldInfo field : info.fields()) {
+            if (field.name().equals(name)) {
+                return field;
+            }
+        }
+        for (String parent : parents(info)) {
+            FieldInfo field = field(parent, name);
+            if (field != null) {
+                return field;
+            }
+        }
+        return null;
+    }
+
+    /** A saved field's bit, numbered as {@link dev.weft.objects.SharedType#bit} does. */
+    long mask(FieldInfo field) {
+        int before = 0;
+        for (ClassInfo info : wovenChain(field.owner())) {
+            for (FieldInfo other : info.fields()) {
+                if (other.isState()
+                        && (!other.owner().equals(field.owner()) || other.name().compareTo(field.name()) < 0)) {
+                    before++;
+                }
+            }
+        }
+        return 1L << Math.min(before, Long.SIZE - 1);
+    }
+
+    /** Whether nothing can be changed through a value of this static type, short of calling a shared object. */
+    boolean isImmutable(ClassDesc type) {
+        return isImmutable(type, new HashSet<>());
+    }
+
+    private boolean isImmutable(ClassDesc type, Set<ClassDesc> assumed) {
+        if (!type.isClassOrInterface()) {
+            return type.isPrimitive();
+        }
+        String name = Names.of(type);
+        if (!assumed.add(type) || Immutables.isJdkValue(Names.dotted(name)) || isShared(name)) {
+            return true;
+        }
+        ClassInfo info = info(name);
+        if (!info.woven()) {
+            return info.is(ClassFile.ACC_ENUM) || name.equals("dev/weft/LogicalThread");
+        }
+        return info.is(ClassFile.ACC_FINAL)
+                && Set.of(Names.OBJECT, "java/lang/Record", "java/lang/Enum").contains(info.superclass())
+                && info.fields().stream()
+                        .allMatch(field -> field.is(ClassFile.ACC_STATIC)
+                                || (field.is(ClassFile.ACC_FINAL) && isImmutable(field.type(), assumed)));
+    }
+
+    private static List<String> parents(ClassInfo info) {
+        List<String> parents = new ArrayList<>(info.interfaces());
+        if (info.superclass() != null) {
+            parents.add(info.superclass());
+        }
+        return parents;
+    }
+}

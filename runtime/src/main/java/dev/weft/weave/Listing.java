@@ -1,0 +1,86 @@
+package dev.weft.weave;
+
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.DiscontinuedInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A method's code as a list, in which everything is known by its index. */
+final class Listing {
+    final List<CodeElement> elements;
+    final List<ExceptionCatch> catches;
+    private final Map<Label, Integer> positions = new HashMap<>();
+
+    Listing(CodeModel code) {
+        elements = code.elementList();
+        catches = code.exceptionHandlers();
+        for (int i = 0; i < elements.size(); i++) {
+            if (elements.get(i) instanceof LabelTarget target) {
+                positions.put(target.label(), i);
+            }
+        }
+    }
+
+    int size() {
+        return elements.size();
+    }
+
+    /** Null outside the list. */
+    @Nullable
+    CodeElement at(int index) {
+        return index < 0 || index >= elements.size() ? null : elements.get(index);
+    }
+
+    int position(Label label) {
+        return positions.getOrDefault(label, elements.size());
+    }
+
+    /** The index of the first instruction after this index, or the size. */
+    int next(int index) {
+        int next = index + 1;
+        while (next < elements.size() && !(elements.get(next) instanceof Instruction)) {
+            next++;
+        }
+        return Math.min(next, elements.size());
+    }
+
+    /** The index of the last instruction before this index, or -1. */
+    int previous(int index) {
+        int previous = index - 1;
+        while (previous >= 0 && !(elements.get(previous) instanceof Instruction)) {
+            previous--;
+        }
+        return previous;
+    }
+
+    boolean covers(ExceptionCatch range, int index) {
+        return position(range.tryStart()) <= index && index < position(range.tryEnd());
+    }
+
+    static List<Label> targets(@Nullable CodeElement element) {
+        return switch (element) {
+            case BranchInstruction branch -> List.of(branch.target());
+            case TableSwitchInstruction table -> targets(table.defaultTarget(), table.cases());
+            case LookupSwitchInstruction lookup -> targets(lookup.defaultTarget(), lookup.cases());
+            case DiscontinuedInstruction.JsrInstruction jsr -> List.of(jsr.target());
+            case null, default -> List.of();
+        };
+    }
+
+    private static List<Label> targets(Label otherwise, List<SwitchCase> cases) {
+        return Stream.concat(Stream.of(otherwise), cases.stream().map(SwitchCase::target))
+                .toList();
+    }
+}

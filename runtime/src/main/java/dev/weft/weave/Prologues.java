@@ -1,0 +1,99 @@
+package dev.weft.weave;
+
+import dev.weft.objects.Operation;
+import dev.weft.weave.ClassInfo.FieldInfo;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+
+/** The start of an instance method that may belong to a shared object, which sends the call where it must run. */
+final class Prologues {
+    private Prologues() {}
+
+    static void write(MethodWeaver site) {
+        if (site.is(ClassFile.ACC_STATIC | ClassFile.ACC_BRIDGE)
+                || site.isNamed(Names.CONSTRUCTOR)
+                || site.isNamed("finalize")) {
+            return;
+        }
+        if (site.owner.shareable && !isDetachedLambda(site)) {
+            method(site);
+        } else if (site.owner.shareable || !site.owner.pathToOuter.isEmpty()) {
+            companion(site);
+        }
+    }
+
+    /** A lambda that only passes {@code this} around runs where it is called, so its arguments are not copied. */
+    private static boolean isDetachedLambda(MethodWeaver site) {
+        if (!site.is(ClassFile.ACC_SYNTHETIC)
+                || !site.method.methodName().stringValue().startsWith("lambda$")) {
+            return false;
+        }
+        for (int i = 0; i < site.listing.size(); i++) {
+            if (site.listing.at(i) instanceof Instruction instruction
+                    && (instruction.opcode() == Opcode.GETFIELD || instruction.opcode() == Opcode.PUTFIELD)
+                    && site.operands.input(i, 0).isThis) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** {@code frame = frameIn(identity); if (frame == null) return call(this, key, arguments);} */
+    private static void method(MethodWeaver site) {
+        CodeBuilder code = site.code;
+        code.aload(0);
+        if (site.owner.info.isInterface()) {
+            site.hook("identity");
+        } else {
+            code.getfield(site.owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
+        }
+        site.hook("frameIn");
+        site.frameSlot = site.newLocal(TypeKind.REFERENCE);
+        Label here = code.newLabel();
+        code.dup().astore(site.frameSlot).ifnonnull(here);
+        code.aload(0).loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
+        finish(site, "call", here);
+    }
+
+    /**
+     * For a lambda or an inner object, which any thread may run: {@code if (isOutside(outer)) return inside(outer, this
+     * method, this, arguments);}
+     */
+    private static void companion(MethodWeaver site) {
+        CodeBuilder code = site.code;
+        Label here = code.newLabel();
+        int outer = site.newLocal(TypeKind.REFERENCE);
+        code.aload(0);
+        for (FieldInfo link : site.owner.pathToOuter) {
+            code.getfield(ClassDesc.ofInternalName(link.owner()), link.name(), link.type());
+        }
+        code.dup().astore(outer);
+        site.hook("isOutside");
+        code.ifeq(here).aload(outer);
+        code.loadConstant(MethodHandleDesc.ofMethod(
+                site.owner.info.isInterface()
+                        ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
+                        : DirectMethodHandleDesc.Kind.SPECIAL,
+                site.owner.desc,
+                site.method.methodName().stringValue(),
+                site.method.methodTypeSymbol()));
+        code.aload(0);
+        finish(site, "inside", here);
+    }
+
+    private static void finish(MethodWeaver site, String hook, Label here) {
+        MethodTypeDesc type = site.method.methodTypeSymbol();
+        Boxing.arguments(site.code, type);
+        site.hook(hook);
+        Boxing.unbox(site.code, type.returnType());
+        site.code.return_(TypeKind.from(type.returnType())).labelBinding(here);
+    }
+}

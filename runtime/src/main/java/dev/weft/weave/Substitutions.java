@@ -1,0 +1,68 @@
+package dev.weft.weave;
+
+import dev.weft.objects.Substitutes;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the method of {@link Substitutes} that stands in for a JDK method. */
+final class Substitutions {
+    private static final ClassDesc SUBSTITUTES = Names.desc(Substitutes.class);
+    private static final Map<String, List<Substitution>> BY_SIGNATURE = new HashMap<>();
+
+    /** Stands in for the method of {@code owner} and its subtypes. */
+    record Substitution(String owner, String name, MethodTypeDesc type) {
+        void call(CodeBuilder code) {
+            code.invokestatic(SUBSTITUTES, name, type);
+        }
+    }
+
+    static {
+        for (Method method : Substitutes.class.getDeclaredMethods()) {
+            if (Modifier.isPublic(method.getModifiers())) {
+                String name = method.getName();
+                MethodTypeDesc type = Names.type(method);
+                switch (name) {
+                    case "holdsLock" -> add(name, type, new Substitution("java/lang/Thread", name, type));
+                    case "identityHashCode" -> add(name, type, new Substitution("java/lang/System", name, type));
+                    case "toIdentityString" -> add(name, type, new Substitution("java/util/Objects", name, type));
+                    default ->
+                        add(
+                                name,
+                                type.dropParameterTypes(0, 1),
+                                new Substitution(Names.of(type.parameterType(0)), name, type));
+                }
+            }
+        }
+    }
+
+    private Substitutions() {}
+
+    private static void add(String name, MethodTypeDesc original, Substitution substitution) {
+        BY_SIGNATURE
+                .computeIfAbsent(name + original.descriptorString(), _ -> new ArrayList<>())
+                .add(substitution);
+    }
+
+    static @Nullable Substitution find(
+            Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        int operands = type.parameterCount() + (opcode == Opcode.INVOKESTATIC ? 0 : 1);
+        for (Substitution candidate : BY_SIGNATURE.getOrDefault(name + type.descriptorString(), List.of())) {
+            // A super call must stay one, or an override would call itself; Object's methods here are final.
+            boolean applies = candidate.owner().equals(Names.OBJECT)
+                    || (opcode != Opcode.INVOKESPECIAL && hierarchy.isSubtype(owner, candidate.owner()));
+            if (applies && candidate.type().parameterCount() == operands) {
+                return candidate;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.weft.weave;
+
+import dev.weft.objects.Use;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Follows a value through one method, to tell whether a copy of it would do. Whatever is not understood is ANY. */
+final class Uses {
+    /** JDK methods that only read their arguments, and may keep what those contain. */
+    private static final Set<String> ARGUMENT_READERS = Names.words("""
+            copyOf copyOfRange addAll putAll containsAll removeAll retainAll equals deepEquals hashCode deepHashCode
+            toString deepToString stream binarySearch valueOf join print println append max min isNull nonNull""");
+
+    private final Listing listing;
+    private final Operands operands;
+
+    Uses(Listing listing, Operands operands) {
+        this.listing = listing;
+        this.operands = operands;
+    }
+
+    /** What becomes of the value that this instruction makes. */
+    Use of(int producer) {
+        return of(producer, new HashSet<>());
+    }
+
+    private Use of(int producer, Set<Integer> following) {
+        Operands.Value value = operands.output(producer);
+        if (value == null || (value.type != null && value.type.isPrimitive()) || !following.add(producer)) {
+            return Use.PEEK;
+        }
+        Use use = value.lost ? Use.ANY : Use.PEEK;
+        for (int consumer : value.consumers) {
+            use = use.or(by(consumer, value, following));
+        }
+        following.remove(producer);
+        return use;
+    }
+
+    private Use by(int consumer, Operands.Value value, Set<Integer> following) {
+        Instruction instruction = (Instruction) listing.elements.get(consumer);
+        return switch (instruction) {
+            case StoreInstruction store -> ofLocal(store.slot(), consumer, following);
+            case InvokeInstruction call -> byCall(consumer, call, value, following);
+            case InvokeDynamicInstruction call when call.name().equalsString("makeConcatWithConstants") -> Use.PEEK;
+            case ArrayLoadInstruction load ->
+                load.typeKind() == TypeKind.REFERENCE ? part(consumer, following) : Use.PEEK;
+            default ->
+                switch (instruction.opcode()) {
+                    case ARRAYLENGTH, IFNULL, IFNONNULL, INSTANCEOF -> Use.PEEK;
+                    case GETFIELD -> part(consumer, following);
+                    case CHECKCAST -> of(consumer, following);
+                    default -> Use.ANY;
+                };
+        };
+    }
+
+    /** Follows every path from the store until the slot is stored to again. */
+    private Use ofLocal(int slot, int store, Set<Integer> following) {
+        Use use = Use.PEEK;
+        BitSet seen = new BitSet();
+        Deque<Integer> paths = new ArrayDeque<>(List.of(store + 1));
+        while (!paths.isEmpty()) {
+            int index = paths.pop();
+            CodeElement element = listing.at(index);
+            if (element == null || seen.get(index)) {
+                continue;
+            }
+            seen.set(index);
+            for (ExceptionCatch range : listing.catches) {
+                if (listing.covers(range, index)) {
+                    paths.push(listing.position(range.handler()));
+                }
+            }
+            if (element instanceof LoadInstruction load && load.slot() == slot) {
+                use = use.or(of(index, following));
+            }
+            Listing.targets(element).forEach(target -> paths.push(listing.position(target)));
+            boolean ends = element instanceof ReturnInstruction
+                    || element instanceof ThrowInstruction
+                    || (element instanceof BranchInstruction branch && branch.opcode() == Opcode.GOTO)
+                    || (element instanceof StoreInstruction again && again.slot() == slot);
+            if (!ends) {
+                paths.push(index + 1);
+            }
+        }
+        return use;
+    }
+
+    private Use byCall(int consumer, InvokeInstruction call, Operands.Value value, Set<Integer> following) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        if (!owner.startsWith("java/") && !owner.startsWith("[")) {
+            return Use.ANY;
+        }
+        boolean first = operands.input(consumer, 0) == value;
+        if (first && call.opcode() != Opcode.INVOKESTATIC) {
+            if (Use.givesView(name)) {
+                return of(consumer, following);
+            }
+            if (name.equals("forEach") || name.equals("stream")) {
+                return Use.READ;
+            }
+            return Use.onlyReads(name) ? part(consumer, following) : Use.ANY;
+        }
+        boolean reads = (ARGUMENT_READERS.contains(name) && !(first && name.equals("addAll")))
+                || (name.equals(Names.CONSTRUCTOR) && owner.matches("java/util/\\w+(List|Set|Map|Deque|Queue)"))
+                || (name.equals("arraycopy") && operands.input(consumer, 2) != value);
+        return reads ? Use.READ : Use.ANY;
+    }
+
+    /** The consumer takes a part out of the value. */
+    private Use part(int consumer, Set<Integer> following) {
+        return of(consumer, following) == Use.PEEK ? Use.PEEK : Use.READ;
+    }
+}

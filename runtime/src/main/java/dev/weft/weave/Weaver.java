@@ -1,0 +1,145 @@
+package dev.weft.weave;
+
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.ConstantPoolBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Weaves one class at a time. Safe for many threads.
+ *
+ * <p>Every class gets new code for monitors ({@link Monitors}), fields of shared objects and statics ({@link
+ * FieldSites}), calls of unwoven code ({@link CallSites}), lambdas ({@link Lambdas}), reference comparisons and {@link
+ * Polls}. A shareable class also gets an {@link Identity}, a constructor for blank instances, and {@link Prologues}.
+ */
+final class Weaver {
+    private static final MethodTypeDesc BLANK = MethodTypeDesc.of(ConstantDescs.CD_void, Names.IDENTITY);
+    private static final MethodTypeDesc EQUALS = MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object);
+    private static final MethodTypeDesc HASH_CODE = MethodTypeDesc.of(ConstantDescs.CD_int);
+    private static final int ADDED = ClassFile.ACC_PUBLIC | ClassFile.ACC_SYNTHETIC;
+
+    private final Hierarchy hierarchy;
+    private final ClassFile classFile;
+
+    Weaver(Hierarchy hierarchy) {
+        this.hierarchy = hierarchy;
+        this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+    }
+
+    /** A class that cannot be woven comes back as one that refuses to initialise: it must never run unwoven. */
+    byte[] weave(byte[] original) {
+        ClassModel model = classFile.parse(original);
+        try {
+            WovenClass owner = new WovenClass(hierarchy, model);
+            return classFile.build(model.thisClass(), ConstantPoolBuilder.of(model), builder -> {
+                model.forEach(element -> copy(owner, builder, element));
+                addMembers(owner, builder);
+            });
+        } catch (RuntimeException e) {
+            return refusing(
+                    model,
+                    "Weft could not adapt it (" + e + "). If a method is near the JVM's limit of 64 KB, split it.");
+        }
+    }
+
+    private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {
+        if (element instanceof MethodModel method && method.code().isPresent()) {
+            MethodWeaver.weave(owner, builder, method, Objects.requireNonNull(owner.listings.get(method)));
+        } else {
+            builder.with(element);
+        }
+    }
+
+    private static void addMembers(WovenClass owner, ClassBuilder builder) {
+        for (MethodModel bridge : owner.lambdas.bridges()) {
+            MethodWeaver.weave(owner, builder, bridge, new Listing(bridge.code().orElseThrow()));
+        }
+        if (owner.shareable && !owner.info.isInterface()) {
+            builder.withMethodBody(
+                    Names.CONSTRUCTOR,
+                    BLANK,
+                    ClassFile.ACC_PROTECTED | ClassFile.ACC_SYNTHETIC,
+                    code -> blank(owner, code));
+        }
+        if (owner.root) {
+            addIdentity(owner, builder);
+        }
+        if (owner.shared && !declares(owner, Names.INITIALISER, ConstantDescs.MTD_void)) {
+            builder.withMethodBody(Names.INITIALISER, ConstantDescs.MTD_void, ClassFile.ACC_STATIC, code -> {
+                MethodWeaver.checkClass(owner, code);
+                code.return_();
+            });
+        }
+    }
+
+    /** The constructor of handles and of bodies about to be loaded. It runs no application code. */
+    private static void blank(WovenClass owner, CodeBuilder code) {
+        ClassDesc superclass = ClassDesc.ofInternalName(owner.superclass());
+        if (owner.root) {
+            code.aload(0).invokespecial(superclass, Names.CONSTRUCTOR, ConstantDescs.MTD_void);
+            code.aload(0).aload(1).putfield(owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
+        } else {
+            code.aload(0).aload(1).invokespecial(superclass, Names.CONSTRUCTOR, BLANK);
+        }
+        code.return_();
+    }
+
+    private static void addIdentity(WovenClass owner, ClassBuilder builder) {
+        List<ClassEntry> interfaces = new ArrayList<>(owner.model.interfaces());
+        interfaces.add(builder.constantPool().classEntry(Names.SHARED_OBJECT));
+        builder.withInterfaces(interfaces);
+        builder.withField(
+                Names.IDENTITY_MEMBER,
+                Names.IDENTITY,
+                ClassFile.ACC_PROTECTED | ClassFile.ACC_TRANSIENT | ClassFile.ACC_SYNTHETIC);
+        builder.withMethodBody(
+                Names.IDENTITY_MEMBER,
+                MethodTypeDesc.of(Names.IDENTITY),
+                ADDED | ClassFile.ACC_FINAL,
+                code -> code.aload(0)
+                        .getfield(owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY)
+                        .areturn());
+        if (!declares(owner, "equals", EQUALS) && CallSites.isObjects(owner.superclass(), "equals")) {
+            builder.withMethodBody("equals", EQUALS, ADDED, code -> {
+                Names.hook(code.aload(0).aload(1), "same");
+                code.ireturn();
+            });
+        }
+        if (!declares(owner, "hashCode", HASH_CODE) && CallSites.isObjects(owner.superclass(), "hashCode")) {
+            builder.withMethodBody("hashCode", HASH_CODE, ADDED, code -> {
+                Names.hook(code.aload(0), "identityHash");
+                code.ireturn();
+            });
+        }
+    }
+
+    private static boolean declares(WovenClass owner, String name, MethodTypeDesc type) {
+        return owner.model.methods().stream()
+                .anyMatch(method -> method.methodName().equalsString(name)
+                        && method.methodTypeSymbol().equals(type));
+    }
+
+    private byte[] refusing(ClassModel model, String cause) {
+        String message = Names.dotted(model.thisClass().asInternalName()) + " is refused: " + cause;
+        ClassTransform drop = ClassTransform.dropping(element ->
+                element instanceof MethodModel method && method.methodName().equalsString(Names.INITIALISER));
+        return classFile.transformClass(
+                model,
+                drop.andThen(ClassTransform.endHandler(builder -> builder.withMethodBody(
+                        Names.INITIALISER, ConstantDescs.MTD_void, ClassFile.ACC_STATIC, code -> {
+                            Names.hook(code.loadConstant(message), "refuse");
+                            code.return_();
+                        }))));
+    }
+}

@@ -53,7 +53,7 @@ final class Joins {
     void watch(Strand strand) {
         if (!strand.watchesOrigin) {
             strand.watchesOrigin = true;
-            var unused = ask(strand.id, false).reply.thenRun(() -> {
+            var _ = ask(strand.id, false).reply.thenRun(() -> {
                 if (strand.pins > 0 && site.strands.get(strand.id) == strand) {
                     site.fence.kill(strand, "it ended or failed while it held a lock on " + site.nameOf(site.self));
                 }

@@ -66,7 +66,7 @@ final class Descriptor {
             }
             int nameEnd = from + Math.min(length - 1, 1 + (bytes[from + 1] & 0x7F));
             int sample = bytes[nameEnd] << 24 ^ bytes[nameEnd - 1] << 16 ^ bytes[from + length - 1] << 8 ^ length;
-            return sample * 0x9E3779B9 >>> (32 - RECENT_BITS);
+            return (sample * 0x9E3779B9) >>> (32 - RECENT_BITS);
         }
     }
 }

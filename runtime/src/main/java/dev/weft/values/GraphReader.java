@@ -108,8 +108,8 @@ final class GraphReader {
         }
         parent.parts[part] = switch (tag) {
             case Tag.NULL -> null;
-            case Tag.FALSE -> Boolean.FALSE;
-            case Tag.TRUE -> Boolean.TRUE;
+            case Tag.FALSE -> false;
+            case Tag.TRUE -> true;
             case Tag.INT -> Integer.valueOf(in.i32());
             case Tag.LONG -> Long.valueOf(in.i64());
             case Tag.STRING -> string();

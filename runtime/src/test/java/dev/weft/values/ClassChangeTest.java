@@ -1,0 +1,168 @@
+package dev.weft.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.RefusedError;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each version is the members of a class {@code Body}, compiled into a class loader of its own. */
+class ClassChangeTest {
+    @TempDir
+    Path folder;
+
+    private final class Version {
+        final Codecs codecs;
+        final Class<?> type;
+
+        Version(String members) throws Exception {
+            Path dir = Files.createTempDirectory(folder, "v");
+            Path source = Files.writeString(
+                    dir.resolve("Body.java"),
+                    "import java.util.*; import java.util.function.*; import java.util.concurrent.locks.*;"
+                            + " public class Body { interface Op extends IntSupplier, java.io.Serializable {} "
+                            + members + " }");
+            assertThat(javax.tools.ToolProvider.getSystemJavaCompiler()
+                            .run(null, null, null, "-proc:none", "-cp", dir.toString(), source.toString()))
+                    .isZero();
+            ClassLoader loader = new java.net.URLClassLoader(
+                    new java.net.URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
+            codecs = new Codecs(loader);
+            type = loader.loadClass("Body");
+        }
+
+        byte[] fresh() throws Exception {
+            return codecs.codec.save(type.getConstructor().newInstance());
+        }
+
+        Object load(byte[] state) {
+            return codecs.load(type, state);
+        }
+
+        byte[] resave(byte[] state) {
+            return codecs.codec.save(load(state));
+        }
+    }
+
+    private static String showing(String expression) {
+        return " public String toString() { return \"\" + " + expression + "; }";
+    }
+
+    private String opened(String before, String after, String expression) throws Exception {
+        return new Version(after + showing(expression))
+                .load(new Version(before).fresh())
+                .toString();
+    }
+
+    private AbstractThrowableAssert<?, ?> refused(String before, String after) throws Exception {
+        byte[] state = new Version(before).fresh();
+        Version next = new Version(after);
+        return assertThatThrownBy(() -> next.load(state)).isInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void reorderingChangesNoByte() throws Exception {
+        assertThat(new Version("enum E {A, B} int a = 1; E e = E.B; long b = 2;").fresh())
+                .isEqualTo(new Version("enum E {B, C, A} long b = 2; E e = E.B; int a = 1;").fresh());
+    }
+
+    @Test
+    void anAddedFieldGetsItsInitialiserAndTheRestOfTheConstructorDoesNotRun() throws Exception {
+        String after = """
+                int kept = 0; long none; int limit = kept > 3 ? kept * 2 : 1; String label = "n" + limit;
+                final List<String> log = new ArrayList<>(List.of("a")); double[] rates = {1.5};
+                private final Lock lock = new ReentrantLock(); private final Condition ready = lock.newCondition();
+                final String given; Body(String given) { this.given = given; throw new AssertionError(); }""";
+        assertThat(opened(
+                        "int kept = 7;",
+                        after,
+                        "Arrays.asList(kept, none, limit, label, log, rates[0], ready != null, given)"))
+                .isEqualTo("[7, 0, 14, n14, [a], 1.5, true, null]");
+        refused("int a;", "int a; Op op = () -> 1;").hasMessageContainingAll("Body.op", "static method");
+    }
+
+    @Test
+    void nestedClassesAndRecordsChangeToo() throws Exception {
+        String before =
+                "record R(int a, String gone) {} static class N { int x = 1; } Set<R> set = Set.of(new R(4, \"g\")); N n = new N();";
+        String after = "record R(double b, long a) {} static class N { String y = \"y\"; int x; } Set<R> set; N n;";
+        assertThat(opened(before, after, "List.of(set, set.contains(new R(0, 4)), n.x, n.y)"))
+                .isEqualTo("[[R[b=0.0, a=4]], true, 1, y]");
+    }
+
+    @Test
+    void exactWideningsWork() throws Exception {
+        assertThat(opened(
+                        "int a = -1; float b = 1.5f; int c = 3; Integer d = 4; short e = -5; ArrayList<String> f = new ArrayList<>(List.of(\"s\"));",
+                        "long a; double b; Integer c; long d; float e; Collection<? extends CharSequence> f;",
+                        "List.of(a, b, c, d, e, f)"))
+                .isEqualTo("[-1, 1.5, 3, 4, -5.0, [s]]");
+    }
+
+    @Test
+    void whatWouldBeMisreadIsRefusedWithClassFieldAndFix() throws Exception {
+        refused("long a = 1;", "int a;").hasMessageContainingAll("Body.a", "int", "old type");
+        refused("long a = 1;", "double a;").hasMessageContaining("Body.a");
+        refused("Integer a;", "int a;").hasMessageContainingAll("Body.a", "null");
+        refused("String a = \"1\";", "UUID a;").hasMessageContainingAll("Body.a", "String");
+        refused("Map<String, List<Integer>> a = Map.of(\"k\", List.of(1));", "Map<String, List<Long>> a;")
+                .hasMessageContainingAll("Body.a", "Integer");
+        refused("enum E {A, B} Set<E> a = EnumSet.of(E.B);", "enum E {A} Set<E> a;")
+                .hasMessageContainingAll("Body.a[0]", "E.B");
+        refused("static class N {} Object a = new N();", "Object a;").hasMessageContainingAll("Body.a", "Body$N");
+        refused("static class N {} Object a = new N();", "enum N {} Object a;").hasMessageContaining("Body$N");
+        refused("Object a = new Runnable() { public void run() {} };", "Object a = new Cloneable() {};")
+                .hasMessageContaining("anonymous");
+    }
+
+    @Test
+    void aRenameIsRefusedUnlessTheOldFieldIsDroppedOnPurpose() throws Exception {
+        refused("long balance = 5;", "long cents;").hasMessageContainingAll("balance", "cents", "rename", "transient");
+        Version dropping = new Version("long cents = 1; transient long balance;");
+        assertThat(dropping.resave(new Version("long balance = 5;").fresh())).isEqualTo(dropping.fresh());
+    }
+
+    @Test
+    void oldCodeKeepsWhatNewCodeAddedEvenOfClassesThatItLacks() throws Exception {
+        Version newer =
+                new Version("""
+                enum Kind {RED} record Tag(Kind kind, List<Integer> shared) {}
+                static class N { int x; int extra = 8; } N n = new N(); int count = 0;
+                List<Integer> zebra = new ArrayList<>(); Set<Tag> added = new HashSet<>(Set.of(new Tag(Kind.RED, zebra)));
+                """ + showing("List.of(count, added, n.extra, added.iterator().next().shared == zebra)"));
+        Version older = new Version("static class N { int x; } N n; int count; List<Integer> zebra;"
+                + showing("List.of(++count, zebra.add(6))"));
+        Object body = older.load(newer.fresh());
+        assertThat(body).hasToString("[1, true]");
+        byte[] state = older.codecs.codec.save(body);
+        assertThat(older.resave(state)).isEqualTo(state);
+        assertThat(newer.load(state)).hasToString("[1, [Tag[kind=RED, shared=[6]]], 8, true]");
+    }
+
+    @Test
+    void aFieldRemovedEarlierIsNotTakenForARename() throws Exception {
+        byte[] state = new Version("").resave(new Version("int old = 1;").fresh());
+        assertThat(new Version("int fresh = 2;" + showing("fresh")).load(state)).hasToString("2");
+    }
+
+    @Test
+    void aSavedLambdaFindsItsOwnBodyOrIsRefused() throws Exception {
+        String two = "Op op = pick(true); static Op pick(boolean b) { return b ? () -> 1 : () -> 2; }";
+        assertThat(opened(
+                        two,
+                        "Op op; static Op pick(boolean b) { return b ? () -> 3 : !b ? () -> 2 : () -> 1; }",
+                        "op.getAsInt()"))
+                .isEqualTo("1");
+        refused(two, "Op op; static Op pick(boolean b) { return b ? () -> 2 : () -> 4; }")
+                .hasMessageContainingAll("Body.op", "lambda");
+        assertThat(opened(
+                        "Op op = one(); static Op one() { return () -> 1; }",
+                        "Op op; static Op one() { return () -> 9; }",
+                        "op.getAsInt()"))
+                .isEqualTo("9");
+    }
+}

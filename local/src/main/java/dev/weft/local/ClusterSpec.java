@@ -4,6 +4,7 @@ import dev.weft.config.ClusterConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The cluster to start.
@@ -12,13 +13,15 @@ import java.util.function.BiConsumer;
  * @param machines how many pretend machines the processes are dealt out to; 0 gives each process its own
  * @param jvmOptions added for every process, clients too
  * @param launchHook may change each node's and controller's command just before it starts
+ * @param hosts gives each process, by name, its IP address: loopback, unless the hook moves it to a network of its own
  */
 public record ClusterSpec(
         int nodes,
         List<Path> app,
         int machines,
         List<String> jvmOptions,
-        BiConsumer<LocalProcess, ProcessBuilder> launchHook) {
+        BiConsumer<LocalProcess, ProcessBuilder> launchHook,
+        UnaryOperator<String> hosts) {
 
     public ClusterSpec {
         if (nodes < 1 || nodes > ClusterConfig.MAX_NODES) {
@@ -32,18 +35,22 @@ public record ClusterSpec(
     }
 
     public static ClusterSpec of(int nodes, List<Path> app) {
-        return new ClusterSpec(nodes, app, 0, List.of(), (process, command) -> {});
+        return new ClusterSpec(nodes, app, 0, List.of(), (process, command) -> {}, _ -> Ports.HOST);
     }
 
     public ClusterSpec withMachines(int count) {
-        return new ClusterSpec(nodes, app, count, jvmOptions, launchHook);
+        return new ClusterSpec(nodes, app, count, jvmOptions, launchHook, hosts);
     }
 
     public ClusterSpec withJvmOptions(List<String> options) {
-        return new ClusterSpec(nodes, app, machines, options, launchHook);
+        return new ClusterSpec(nodes, app, machines, options, launchHook, hosts);
     }
 
     public ClusterSpec withLaunchHook(BiConsumer<LocalProcess, ProcessBuilder> hook) {
-        return new ClusterSpec(nodes, app, machines, jvmOptions, hook);
+        return new ClusterSpec(nodes, app, machines, jvmOptions, hook, hosts);
+    }
+
+    public ClusterSpec withHosts(UnaryOperator<String> hostOfProcess) {
+        return new ClusterSpec(nodes, app, machines, jvmOptions, launchHook, hostOfProcess);
     }
 }

@@ -120,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
             if (count < 1 || count > ClusterConfig.MAX_NODES - nodes) {
                 throw new UserError("1 to " + (ClusterConfig.MAX_NODES - nodes) + " nodes can be added, not " + count);
             }
-            Roster roster = old.grownTo(Role.NODE, nodes + count, ports);
+            Roster roster = old.grownTo(Role.NODE, nodes + count, ports, _ -> Ports.HOST);
             folder.write(roster);
             return roster;
         });

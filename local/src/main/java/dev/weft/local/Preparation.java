@@ -13,7 +13,8 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
 
     void run() throws IOException {
         folder.finishReplacingConfig();
-        folder.write((folder.isUsed() ? resume(folder.read()) : create()).grownTo(Role.NODE, spec.nodes(), ports));
+        folder.write((folder.isUsed() ? resume(folder.read()) : create())
+                .grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
     }
 
     private Roster create() throws IOException {
@@ -26,7 +27,7 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
             throw new UserError(folder.dir() + " has an app or data folder that is not Weft's; choose another folder");
         }
         Roster roster = new Roster(spec.machines(), spec.app().size(), List.of())
-                .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports);
+                .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports, spec.hosts());
         ClusterConfig config = ClusterConfig.create(roster.controllerAddresses(), spec.nodes());
         folder.write(roster);
         folder.replaceConfig(config);

@@ -3,6 +3,7 @@ package dev.weft.local;
 import dev.weft.model.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * What a local cluster remembers of itself, in {@code local.json}. It holds no paths, so its folder can move.
@@ -14,21 +15,21 @@ record Roster(int machines, int jars, List<Entry> entries) {
     static final int CONTROLLERS = 3;
 
     /** One process. Its pid is 0 until it has been started. */
-    record Entry(Role role, int number, int port, long pid, long startTicks) {
+    record Entry(Role role, int number, String host, int port, long pid, long startTicks) {
         String name() {
             return role + "-" + number;
         }
 
         Entry onPort(int newPort) {
-            return new Entry(role, number, newPort, 0, 0);
+            return new Entry(role, number, host, newPort, 0, 0);
         }
 
         Entry startedAs(long newPid, long newStartTicks) {
-            return new Entry(role, number, port, newPid, newStartTicks);
+            return new Entry(role, number, host, port, newPid, newStartTicks);
         }
 
         Address address() {
-            return new Address(Ports.HOST, port);
+            return new Address(host, port);
         }
     }
 
@@ -67,10 +68,10 @@ record Roster(int machines, int jars, List<Entry> entries) {
     }
 
     /** Adds processes of that role, on fresh ports, until there are {@code count}. */
-    Roster grownTo(Role role, int count, Ports ports) {
+    Roster grownTo(Role role, int count, Ports ports, UnaryOperator<String> hosts) {
         List<Entry> grown = new ArrayList<>(entries);
         for (int number = withRole(role).size() + 1; number <= count; number++) {
-            grown.add(new Entry(role, number, ports.reserveAny(), 0, 0));
+            grown.add(new Entry(role, number, hosts.apply(role + "-" + number), ports.reserveAny(), 0, 0));
         }
         return withEntries(grown);
     }

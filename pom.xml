@@ -20,7 +20,11 @@
     <module>runtime</module>
     <module>controller</module>
     <module>local</module>
+    <module>check/record</module>
+    <module>check/workload</module>
+    <module>check/runner</module>
     <module>cli</module>
+    <module>tests</module>
   </modules>
 
   <properties>

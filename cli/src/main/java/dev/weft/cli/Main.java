@@ -1,5 +1,6 @@
 package dev.weft.cli;
 
+import dev.weft.check.CheckCommand;
 import dev.weft.config.ConfigException;
 import dev.weft.local.UserError;
 import dev.weft.membership.AdminException;
@@ -20,6 +21,7 @@ public final class Main {
             ClusterCommand.class,
             RunCommand.class,
             ClasspathCommand.class,
+            CheckCommand.class,
             InitCommand.class,
             MachineCommand.class,
             StatusCommand.class,

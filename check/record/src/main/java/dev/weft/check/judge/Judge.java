@@ -1,0 +1,109 @@
+package dev.weft.check.judge;
+
+import dev.weft.check.record.Event;
+import dev.weft.check.record.Fault;
+import dev.weft.check.record.RecordFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Judges the record files and fault lists under a folder. */
+public final class Judge {
+    private static final long BYTES_PER_SLICE = 256 << 20;
+    /** In a short fault: once for it, and once for another that overlaps it. More means the cluster does not settle. */
+    private static final int MAX_EVICTIONS_PER_FAULT = 2;
+
+    private final Verdict verdict = new Verdict();
+    private final List<Path> files;
+    private final List<Fault> faults;
+    private final Map<Event.Kind, Long> returned = new EnumMap<>(Event.Kind.class);
+    private long failed;
+
+    private Judge(Path folder) throws IOException {
+        files = RecordFile.under(folder);
+        faults = Fault.under(folder);
+    }
+
+    /** {@code clockError} is how far the clocks of the machines that wrote the record may differ. */
+    public static Verdict judge(Path folder, Duration clockError) throws IOException {
+        return new Judge(folder).judge(clockError.toNanos() / 1_000);
+    }
+
+    private Verdict judge(long clockError) throws IOException {
+        Set<String> clients = new HashSet<>();
+        List<Event.Evicted> evictions = new ArrayList<>();
+        long bytes = 0;
+        for (Path file : files) {
+            bytes += Files.size(file);
+            RecordFile.read(file, event -> {
+                switch (event) {
+                    case Event.Opened(String process) -> clients.add(process);
+                    case Event.Evicted eviction -> evictions.add(eviction);
+                    default -> {}
+                }
+            });
+        }
+        Timeline timeline = new Timeline(faults, clients, clockError);
+        judgeOperations(timeline);
+        new DataRules(files, timeline, verdict).judge((int) (bytes / BYTES_PER_SLICE) + 1);
+        for (Event.Evicted eviction : evictions) {
+            verdict.check(
+                    Rule.HEALTH,
+                    timeline.hit(List.of(eviction.node()), eviction.at(), eviction.at()),
+                    () -> "no fault touched %s, which was out at %d: %s"
+                            .formatted(eviction.node(), eviction.at() / 1_000, eviction.reason()));
+        }
+        for (Fault fault : faults) {
+            long most = mostEvictionsOfOneNode(evictions, fault);
+            verdict.check(
+                    Rule.HEALTH,
+                    most <= MAX_EVICTIONS_PER_FAULT || fault.end() - fault.start() > Timeline.RECOVERY,
+                    () -> "a node was evicted " + most + " times during " + fault.toLine());
+            switch (fault.effect()) {
+                case POWERED_OFF -> verdict.tested(Rule.P9);
+                case DISK_CHANGED -> verdict.tested(Rule.P10);
+                default -> {}
+            }
+        }
+        verdict.check(
+                Rule.RECORD,
+                returned.containsKey(Event.Kind.SWEEP) && returned.size() > 1,
+                () -> "it lacks the workload, or the sweep that reads every object at the end");
+        verdict.summarise("%d faults, %d evictions of nodes, %d threads failed; returned: %s"
+                .formatted(faults.stream().map(Fault::start).distinct().count(), evictions.size(), failed, returned));
+        return verdict;
+    }
+
+    private static long mostEvictionsOfOneNode(List<Event.Evicted> evictions, Fault fault) {
+        Map<String, Long> counts = evictions.stream()
+                .filter(eviction -> fault.start() <= eviction.at() && eviction.at() <= fault.end())
+                .collect(Collectors.groupingBy(Event.Evicted::node, Collectors.counting()));
+        return counts.values().stream().reduce(0L, Math::max);
+    }
+
+    private void judgeOperations(Timeline timeline) throws IOException {
+        ThreadRules threads = new ThreadRules(timeline, verdict);
+        LockRules locks = new LockRules(timeline, verdict);
+        for (Path file : files) {
+            Operation.read(file, op -> {
+                        threads.judge(op);
+                        locks.add(op);
+                        if (op.ended().outcome() == Event.Outcome.RETURNED) {
+                            returned.merge(op.began().kind(), 1L, Long::sum);
+                        } else {
+                            failed++;
+                        }
+                    })
+                    .forEach(threads::hung);
+        }
+        locks.finish();
+    }
+}

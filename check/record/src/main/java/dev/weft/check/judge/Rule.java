@@ -1,0 +1,28 @@
+package dev.weft.check.judge;
+
+/** What the judge checks, and what it times for each. */
+public enum Rule {
+    P1("one holder at a time", ""),
+    P2("re-entry never blocks", "re-entry with no fault"),
+    P3("an interrupt is raised once, within 200 ms", "interrupt to a reachable head"),
+    P4("an interrupt is raised or the thread fails", "interrupt that ended in failure"),
+    P5("saved writes survive, and are seen", ""),
+    P6("callers hear of a failure within 5 s", "failure error"),
+    P7("locks are freed only after fencing", ""),
+    P8("a notified waiter wakes or fails", "wake-up with no fault"),
+    P9("saved writes survive a machine or power loss", ""),
+    P10("an old or empty disk catches up first", ""),
+    TOLD("nobody is told of a release that is then lost", ""),
+    CAUSE("no write outlives what it saw or followed", ""),
+    PROGRESS("untouched threads finish, and every lock is freed", ""),
+    HEALTH("no healthy node is evicted", ""),
+    RECORD("the record is complete", "");
+
+    final String claim;
+    final String timed;
+
+    Rule(String claim, String timed) {
+        this.claim = claim;
+        this.timed = timed;
+    }
+}

@@ -1,0 +1,104 @@
+package dev.weft.check.record;
+
+import java.util.List;
+
+/**
+ * One thing that a client did or learned. Times are microseconds on the {@link Clock}. An operation's events lie
+ * between its {@link Began} and its {@link Ended}, in one file.
+ */
+public sealed interface Event {
+    /** An event of one operation, which {@link Ids} numbers. */
+    sealed interface OfOperation extends Event {
+        long op();
+    }
+
+    enum Kind {
+        /** A chain of calls through locked cells, perhaps with a callback. */
+        PLAN,
+        /** A remote {@code synchronized} block with a fencing token. */
+        HOLD,
+        /** A chain that holds a lock and waits at its head until it is notified. */
+        WAIT,
+        /** A chain whose head is interrupted once. */
+        CANCEL,
+        /** One call that writes and needs no lock, so that nothing but a fault can delay it. */
+        PROBE,
+        /** A chain that holds a lock while its head is stuck in library code. */
+        GUARD,
+        /** Taking one lock after everything else has ended. */
+        SWEEP
+    }
+
+    enum Outcome {
+        RETURNED,
+        /** {@code ThreadFailedError}. */
+        FAILED,
+        /** Anything else, which the workload never has reason to throw. */
+        THREW
+    }
+
+    enum Way {
+        HANDLE,
+        ID,
+        THREAD
+    }
+
+    /** The first event of a file: the process that wrote it. */
+    record Opened(String process) implements Event {}
+
+    /** The last event of a process that was not killed. It gave its operations ample time to end. */
+    record Closed() implements Event {}
+
+    record Began(long op, Kind kind, long at, String detail) implements OfOperation {}
+
+    record Ended(long op, long at, Outcome outcome, String error) implements OfOperation {}
+
+    /**
+     * A cell as a thread left it, once the client had been told.
+     *
+     * @param version how many writes the cell had taken
+     * @param write the last of them
+     * @param own whether this operation made that write
+     * @param first the version of the journal's first entry
+     * @param journal three numbers an entry: a write, a released write that its thread had read, and one that its thread
+     *     had released (0 for none)
+     */
+    record Saw(long op, int cell, long version, long write, boolean own, long first, long[] journal)
+            implements OfOperation {
+        public static final int ENTRY = 3;
+    }
+
+    /** An operation entered a lock and found the mark of another that had not left it. */
+    record Clashed(long op, String lock, long holder) implements OfOperation {}
+
+    /** A callback came back to a lock that its thread holds. {@code took} is 0 where it was not timed. */
+    record Reentered(long op, boolean sawOwnWrite, long took) implements OfOperation {}
+
+    /** A hold of a cell's monitor. It began no later than {@code enteredBy}, and lasted at least until {@code heldAt}. */
+    record Held(long op, int cell, long token, long enteredBy, long heldAt) implements OfOperation {}
+
+    /** By this time the thread was waiting, with frames on these nodes. */
+    record Parked(long op, long at, List<String> nodes) implements OfOperation {}
+
+    /** Attempts to notify the waiter began at {@code from}. One was acknowledged at {@code at}, or none if that is 0. */
+    record Notified(long op, long from, long at) implements OfOperation {}
+
+    /** The waiter woke without a notification. */
+    record WokeSpuriously(long op) implements OfOperation {}
+
+    /** An interrupt was sent. It is a {@code repeat} if an earlier sender failed, having sent one or not. */
+    record Interrupted(long op, Way way, String sender, long sentAt, long returnedAt, boolean repeat)
+            implements OfOperation {}
+
+    /** The target saw its interrupt status set this many times, first on node {@code head}. */
+    record Raised(long op, int count, String head, long arrivedAt, long raisedAt) implements OfOperation {}
+
+    /** A lock's holder found an earlier holder's head still running on this node. */
+    record Overlapped(long op, String node, long at) implements OfOperation {}
+
+    /** A cell at the very end, with the {@link Ids#digest} of all its writes. */
+    record Swept(long op, int cell, long version, long digest) implements OfOperation {}
+
+    /** A node lost its membership. */
+    record Evicted(String node, long at, String reason) implements Event {}
+}

@@ -1,0 +1,92 @@
+package dev.weft.check;
+
+import dev.weft.check.judge.Judge;
+import dev.weft.check.judge.Verdict;
+import dev.weft.check.record.Clock;
+import dev.weft.check.run.Clients;
+import dev.weft.check.run.Workload;
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.UserError;
+import dev.weft.membership.Admin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "judge", description = "Judges the records and every faults.txt under a folder.")
+final class JudgeCommand implements Callable<Integer> {
+    static final String SEED_FILE = "seed.txt";
+    static final Duration CLOCK_ERROR = Duration.ofMillis(100);
+
+    @Parameters(paramLabel = "FOLDER", description = "Holds the --out folder of each part.")
+    Path folder = Path.of("");
+
+    @Option(
+            names = "--dir",
+            description = "First takes every lock and reads every object of this cluster. Needed once.")
+    @Nullable
+    Path dir;
+
+    @Option(
+            names = "--clock-error",
+            paramLabel = "MS",
+            description = "How far the machines' clocks may differ. Default: ${DEFAULT-VALUE}.")
+    long clockErrorMillis = CLOCK_ERROR.toMillis();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (clockErrorMillis < 0) {
+            throw new UserError("--clock-error cannot be negative");
+        }
+        try {
+            long seed = seed();
+            if (dir != null) {
+                sweep(dir, folder, seed);
+            }
+            Verdict verdict = Judge.judge(folder, Duration.ofMillis(clockErrorMillis));
+            System.out.println(verdict);
+            System.out.println((verdict.broken().isEmpty() ? "PASSED" : "FAILED") + " with seed " + seed);
+            return verdict.broken().isEmpty() ? 0 : 1;
+        } catch (IOException e) {
+            throw new UserError("cannot judge " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    static void sweep(Path cluster, Path folder, long seed) throws IOException, InterruptedException {
+        try (Admin admin = Admin.connect(ClusterConfig.load(cluster))) {
+            admin.awaitReady(Duration.ofMinutes(2));
+        }
+        Path own = folder.toAbsolutePath().resolve("sweep");
+        if (Files.exists(own)) {
+            throw new UserError(folder + " has been swept already; leave out --dir, or delete " + own);
+        }
+        Workload workload = new Workload(Files.createDirectory(own), Clock.fromWallClock(), seed, 0, 1, 0, 0, 0);
+        try (Clients clients = new Clients(cluster, workload, (_, _) -> {})) {
+            clients.sweep();
+        }
+    }
+
+    private long seed() throws IOException {
+        if (!Files.isDirectory(folder)) {
+            throw new UserError(folder + " is not a folder; give the one that `weft check` recorded in");
+        }
+        Set<String> seeds = new TreeSet<>();
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.filter(path -> path.endsWith(SEED_FILE)).toList()) {
+                seeds.add(Files.readString(file).strip());
+            }
+        }
+        if (seeds.size() != 1) {
+            throw new UserError(folder + " must hold the record of one check, but its seeds are " + seeds);
+        }
+        return Long.parseLong(seeds.iterator().next());
+    }
+}

@@ -1,0 +1,82 @@
+package dev.weft.check.faults;
+
+import java.util.Locale;
+
+/** The faults that {@code weft check} can inject. */
+public enum FaultKind {
+    /** Killed, and started again up to 5 s later. */
+    KILL(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** Killed, and started again at once. */
+    RESTART(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** 0.1 to 2.5 s, around the length of a lease. */
+    SHORT_PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** 2.5 to 8 s. */
+    PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** 8 to 60 s. */
+    LONG_PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** A controller's machine goes, with its nodes. With root, it falls silent and loses what was not synced. */
+    MACHINE(Needs.NOTHING, Scope.MACHINE),
+    /** Two controllers are killed or paused, and come back. */
+    MAJORITY(Needs.NOTHING, Scope.CLUSTER),
+    /** Every node and controller is killed at once. With root, they lose what was not synced. */
+    POWER_CUT(Needs.NOTHING, Scope.CLUSTER),
+    TORN_LOG(Needs.NOTHING, Scope.DISK_CONTENTS),
+    CORRUPT_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
+    EMPTY_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
+    OLD_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
+    /** One process is cut off from all others. */
+    ISOLATE(Needs.ROOT, Scope.ANY_PROCESS),
+    /** All that one process sends, or all that is sent to it, is lost. */
+    ONE_WAY(Needs.ROOT, Scope.ANY_PROCESS),
+    /** The link between a process and one node is cut, both ways or one. */
+    LINK(Needs.ROOT, Scope.ANY_PROCESS),
+    /** A controller's machine and a client are on one side, and the rest on the other. */
+    SPLIT(Needs.ROOT, Scope.MACHINE),
+    /** All the connections of a process are reset, several times. */
+    RESET(Needs.ROOT, Scope.ANY_PROCESS),
+    /** 1 to 5% of the packets to and from a process are lost. */
+    LOSS(Needs.ROOT, Scope.ANY_PROCESS),
+    FULL_DISK(Needs.ROOT, Scope.DISK),
+    STALLED_DISK(Needs.ROOT, Scope.DISK),
+    /** A process's wall clock jumps by a second to a month, forward or back, and later returns. */
+    CLOCK_JUMP(Needs.ROOT, Scope.ANY_PROCESS);
+
+    private enum Needs {
+        NOTHING,
+        ROOT
+    }
+
+    enum Scope {
+        ANY_PROCESS,
+        DISK,
+        /** May destroy saved data, which is promised to survive one such fault at a time. */
+        DISK_CONTENTS,
+        MACHINE,
+        CLUSTER
+    }
+
+    private final Needs needs;
+    final Scope scope;
+
+    FaultKind(Needs needs, Scope scope) {
+        this.needs = needs;
+        this.scope = scope;
+    }
+
+    public boolean needsRoot() {
+        return needs == Needs.ROOT;
+    }
+
+    boolean suits(Victim victim) {
+        return switch (scope) {
+            case ANY_PROCESS -> true;
+            case DISK, DISK_CONTENTS -> victim != Victim.CLIENT;
+            case MACHINE, CLUSTER -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
+        };
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,2 @@
+/** The {@code weft check} command. */
+package dev.weft.check;

@@ -1,0 +1,167 @@
+package dev.weft.check.workload;
+
+import dev.weft.LogicalThread;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.check.record.Event;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.random.RandomGenerator;
+
+/**
+ * One interrupt for a chain whose head sleeps, waits or spins. It is sent by handle, by {@code Thread.interrupt}, or by
+ * ID from a node, either while the call is on its way or up to two seconds later. The target counts what is raised.
+ */
+final class Cancels {
+    private static final int HEAD_LIMIT_MILLIS = 40_000;
+    /** How long the target looks out for a second raise, at its head and again at its origin. */
+    private static final int LINGER_MILLIS = 100;
+
+    private final Session session;
+    private final long op;
+    private final Event.Way way;
+    private final Posture posture;
+    private final int delayMillis;
+    private final int hops;
+    private Session.Helper interrupter = () -> {};
+
+    private enum Posture {
+        SLEEP,
+        WAIT,
+        SPIN
+    }
+
+    private record Report(int raises, String head, Moment arrived, Moment raised) {}
+
+    private record Sent(String sender, Moment sent, Moment returned) {
+        static Sent of(Runnable interrupt) {
+            Moment sent = Moment.now();
+            interrupt.run();
+            return new Sent(Weft.nodeName(), sent, Moment.now());
+        }
+    }
+
+    private record Linger(Posture posture, Relay here) implements Errand<Report> {
+        @Override
+        public Report run(List<String> trail) {
+            Moment arrived = Moment.now();
+            boolean raised = switch (posture) {
+                case SLEEP -> raisedWithin(HEAD_LIMIT_MILLIS);
+                case WAIT -> raisedWhileWaiting();
+                case SPIN -> raisedWhileSpinning();
+            };
+            Moment raisedAt = Moment.now();
+            return new Report((raised ? 1 : 0) + furtherRaises(), Weft.nodeName(), arrived, raisedAt);
+        }
+
+        private boolean raisedWhileWaiting() {
+            long deadline = System.nanoTime() + HEAD_LIMIT_MILLIS * 1_000_000L;
+            synchronized (here) {
+                try {
+                    while (System.nanoTime() < deadline) {
+                        here.wait(HEAD_LIMIT_MILLIS);
+                    }
+                    return false;
+                } catch (InterruptedException e) {
+                    return true;
+                }
+            }
+        }
+
+        private static boolean raisedWhileSpinning() {
+            // Only briefly, so that a fault that delays the interrupt does not fill the cores with spinners.
+            long deadline = System.nanoTime() + 20_000_000;
+            while (System.nanoTime() < deadline) {
+                if (Thread.interrupted()) {
+                    return true;
+                }
+            }
+            return raisedWithin(HEAD_LIMIT_MILLIS);
+        }
+    }
+
+    private record InterruptLater(String id, int delayMillis) implements Errand<Sent> {
+        @Override
+        public Sent run(List<String> trail) throws InterruptedException {
+            Thread.sleep(delayMillis);
+            return Sent.of(() -> Weft.thread(id).interrupt());
+        }
+    }
+
+    private Cancels(Session session, RandomGenerator random) {
+        this.session = session;
+        way = Event.Way.values()[random.nextInt(Event.Way.values().length)];
+        posture = random.nextInt(10) == 0 ? Posture.SPIN : random.nextBoolean() ? Posture.SLEEP : Posture.WAIT;
+        delayMillis = random.nextInt(posture == Posture.SPIN ? 20 : random.nextInt(4) == 0 ? 3 : 2_000);
+        hops = random.nextInt(1, 6);
+        op = session.begin(Event.Kind.CANCEL, "");
+    }
+
+    static void run(Session session, RandomGenerator random) {
+        Cancels cancel = new Cancels(session, random);
+        Event.Ended ended = session.attempt(cancel.op, () -> cancel.run(random));
+        session.record(session.after(cancel.interrupter, ended));
+    }
+
+    private void run(RandomGenerator random) throws InterruptedException, ExecutionException {
+        List<Relay> relays = session.keys.someRelays(hops, random);
+        List<Relay> sender = session.keys.someRelays(1, random);
+        Callable<Report> chain = () -> {
+            Report head = new Linger(posture, relays.getLast()).via(relays, List.of());
+            return new Report(head.raises + furtherRaises(), head.head, head.arrived, head.raised);
+        };
+        Report report;
+        if (way == Event.Way.THREAD) {
+            FutureTask<Report> task = new FutureTask<>(chain);
+            Thread target = Thread.startVirtualThread(task);
+            interrupter = session.help(() -> sendFromHere(() -> target.interrupt()));
+            report = task.get();
+        } else {
+            LogicalThread<Report> target = Weft.start(chain);
+            interrupter = session.help(
+                    way == Event.Way.ID ? () -> sendFromNode(sender, target) : () -> sendFromHere(target::interrupt));
+            report = target.join();
+        }
+        session.record(new Event.Raised(op, report.raises, report.head, time(report.arrived), time(report.raised)));
+    }
+
+    private void sendFromHere(Runnable interrupt) throws InterruptedException {
+        Thread.sleep(delayMillis);
+        record(Sent.of(interrupt), false);
+    }
+
+    private void sendFromNode(List<Relay> node, LogicalThread<?> target) throws InterruptedException {
+        try {
+            record(new InterruptLater(target.id(), delayMillis).via(node, List.of()), false);
+        } catch (ThreadFailedError e) {
+            record(Sent.of(target::interrupt), true);
+        }
+    }
+
+    private void record(Sent sent, boolean repeat) {
+        session.record(new Event.Interrupted(op, way, sent.sender, time(sent.sent), time(sent.returned), repeat));
+    }
+
+    private long time(Moment moment) {
+        return moment.on(session.load.clock());
+    }
+
+    private static int furtherRaises() {
+        int raises = 0;
+        while (raisedWithin(LINGER_MILLIS)) {
+            raises++;
+        }
+        return raises;
+    }
+
+    private static boolean raisedWithin(long millis) {
+        try {
+            Thread.sleep(millis);
+            return false;
+        } catch (InterruptedException e) {
+            return true;
+        }
+    }
+}

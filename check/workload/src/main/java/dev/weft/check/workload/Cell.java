@@ -1,0 +1,110 @@
+package dev.weft.check.workload;
+
+import dev.weft.Shared;
+import dev.weft.check.record.Ids;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A counter that remembers how it got its value. Its journal keeps each write until some client has it on record, so
+ * the judge learns the fate of every write, also those of failed threads, and the state stays small.
+ */
+@Shared
+public class Cell {
+    private static final int ENTRY = 3;
+    private static final int ENTRIES_PER_VIEW = 64;
+
+    private long version;
+    private long lastWrite;
+    private long digest;
+    /** The newest writes, as in {@code Event.Saw}. */
+    private long[] journal = {};
+    /** The operation inside the monitor, so 0 at every release. */
+    private long holder;
+    /** A holder that another found inside. Stays set, so that it is reported even if the finder fails. */
+    private long clash;
+
+    /** What a thread saw of a cell. */
+    record View(int cell, long version, long write, boolean own, long first, long[] journal, long clash, long digest) {}
+
+    /** What the rest of a plan brings back, with the last write that it released. */
+    record Trip(List<View> views, long released, boolean sawOwnWrite) {}
+
+    /**
+     * Does a plan from this step on.
+     *
+     * @param saw a released write that the thread has read, or 0
+     * @param released the last write that it has released, or 0
+     */
+    Trip visit(Route route, int step, long saw, long released) {
+        Route.Stop stop = route.stops().get(step);
+        long write = Ids.write(route.op(), step + 1);
+        View view;
+        long seen;
+        synchronized (this) {
+            seen = lastWrite == 0 ? saw : lastWrite;
+            if (stop.writes()) {
+                open(route.op());
+            }
+            if (stop.held()) {
+                Trip rest = onward(route, step, seen, released);
+                rest.views().add(stop.writes() ? close(stop, write, saw, rest.released()) : view(stop, false));
+                return new Trip(rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite());
+            }
+            view = stop.writes() ? close(stop, write, saw, released) : view(stop, false);
+        }
+        Trip rest = onward(route, step, seen, stop.writes() ? write : released);
+        rest.views().add(view);
+        return rest;
+    }
+
+    private Trip onward(Route route, int step, long saw, long released) {
+        if (step + 1 < route.stops().size()) {
+            return route.cell(step + 1).visit(route, step + 1, saw, released);
+        }
+        return new Trip(
+                new ArrayList<>(), released, !route.callsBack() || route.cell(0).isHeldBy(route.op()));
+    }
+
+    synchronized void open(long op) {
+        if (holder != 0) {
+            clash = holder;
+        }
+        holder = op;
+    }
+
+    synchronized boolean isHeldBy(long op) {
+        return holder == op;
+    }
+
+    synchronized View close(Route.Stop stop, long write, long saw, long followed) {
+        int recorded = Math.clamp(stop.recorded() - firstVersion() + 1, 0, journal.length / ENTRY);
+        journal = Arrays.copyOfRange(journal, recorded * ENTRY, journal.length + ENTRY);
+        journal[journal.length - 3] = write;
+        journal[journal.length - 2] = saw;
+        journal[journal.length - 1] = followed;
+        version++;
+        lastWrite = write;
+        digest = Ids.digest(digest, write);
+        holder = 0;
+        return view(stop, true);
+    }
+
+    synchronized View readAll(int cell) {
+        return new View(cell, version, lastWrite, false, firstVersion(), journal, clashOrHolder(), digest);
+    }
+
+    private View view(Route.Stop stop, boolean own) {
+        long[] oldest = Arrays.copyOf(journal, Math.min(journal.length, ENTRIES_PER_VIEW * ENTRY));
+        return new View(stop.cell(), version, lastWrite, own, firstVersion(), oldest, clashOrHolder(), digest);
+    }
+
+    private long clashOrHolder() {
+        return clash != 0 ? clash : holder;
+    }
+
+    private long firstVersion() {
+        return version - journal.length / ENTRY + 1;
+    }
+}

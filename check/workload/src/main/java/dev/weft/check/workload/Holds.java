@@ -1,0 +1,62 @@
+package dev.weft.check.workload;
+
+import dev.weft.Weft;
+import dev.weft.check.record.Event;
+import dev.weft.check.record.Ids;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A {@code synchronized} block on a remote cell, from an ordinary thread, with a fencing token and a timed callback. */
+final class Holds {
+    private final Session session;
+    private final RandomGenerator random;
+    private final int number;
+    private final long op;
+    private long token;
+    private long enteredBy;
+    /** The hold lasted until after this time: a call that began then has succeeded inside it. */
+    private long heldAt;
+
+    private record CallBack(Cell cell, long op) implements Errand<Boolean> {
+        @Override
+        public Boolean run(List<String> trail) {
+            return cell.isHeldBy(op);
+        }
+    }
+
+    private Holds(Session session, RandomGenerator random) {
+        this.session = session;
+        this.random = random;
+        number = Keys.CELLS - 1 - random.nextInt(Keys.BLOCK_CELLS);
+        op = session.begin(Event.Kind.HOLD, "");
+    }
+
+    static void run(Session session, RandomGenerator random) {
+        Holds hold = new Holds(session, random);
+        Event.Ended ended = session.attempt(hold.op, hold::hold);
+        if (hold.enteredBy != 0) {
+            session.record(new Event.Held(hold.op, hold.number, hold.token, hold.enteredBy, hold.heldAt));
+        }
+        session.record(ended);
+    }
+
+    private void hold() throws InterruptedException {
+        Cell cell = session.keys.cell(number);
+        List<Relay> relays = session.keys.someRelays(random.nextInt(1, 4), random);
+        Cell.View view;
+        heldAt = session.now();
+        synchronized (cell) {
+            token = Weft.fencingToken(cell);
+            enteredBy = session.now();
+            cell.open(op);
+            Thread.sleep(random.nextInt(20));
+            long calledAt = session.now();
+            boolean sawOwnWrite = new CallBack(cell, op).via(relays, List.of());
+            long closingAt = session.now();
+            session.record(new Event.Reentered(op, sawOwnWrite, closingAt - calledAt));
+            view = cell.close(session.stopAt(number, true, true), Ids.write(op, 1), 0, 0);
+            heldAt = closingAt;
+        }
+        session.record(op, view);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.weft.check.workload;
+
+import dev.weft.Weft;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The objects of one check. Their keys start with its seed, so checks with other seeds can use the same cluster. */
+record Keys(long seed) {
+    static final int TIERS = 8;
+    static final int CELLS_PER_TIER = 1_000;
+    static final int HOT_CELLS_PER_TIER = 4;
+    /** These come after the tiers, and are locked from clients. */
+    static final int BLOCK_CELLS = 24;
+
+    static final int CELLS = TIERS * CELLS_PER_TIER + BLOCK_CELLS;
+    static final int RELAYS = 256;
+
+    Cell cell(int number) {
+        return Weft.get(Cell.class, key(number));
+    }
+
+    Relay relay(int number) {
+        return Weft.get(Relay.class, key(number));
+    }
+
+    List<Relay> someRelays(int count, RandomGenerator random) {
+        return random.ints(count, 0, RELAYS).mapToObj(this::relay).toList();
+    }
+
+    Booth booth(String name) {
+        return Weft.get(Booth.class, key(name));
+    }
+
+    String key(Object name) {
+        return seed + ":" + name;
+    }
+}

@@ -1,0 +1,34 @@
+package dev.weft.check.workload;
+
+import dev.weft.Weft;
+import dev.weft.check.record.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Planning chains: 5 to 8 cells, with locks held across the onward call or not, some only read, most calling back. */
+final class Plans {
+    private Plans() {}
+
+    static void run(Session session, RandomGenerator random) {
+        List<Route.Stop> stops = new ArrayList<>();
+        boolean held = random.nextBoolean();
+        int length = random.nextInt(5, Keys.TIERS + 1);
+        for (int tier = 0; tier < length; tier++) {
+            boolean first = tier == 0;
+            boolean hot = !first && random.nextDouble() < session.load.hot();
+            int cell = tier * Keys.CELLS_PER_TIER + random.nextInt(hot ? Keys.HOT_CELLS_PER_TIER : Keys.CELLS_PER_TIER);
+            stops.add(session.stopAt(cell, first || random.nextInt(8) > 0, first || held));
+        }
+        long op = session.begin(Event.Kind.PLAN, "");
+        Route route = new Route(op, session.keys, stops, random.nextInt(10) < 6);
+        session.record(session.attempt(op, () -> {
+            Cell.Trip trip =
+                    Weft.start(() -> route.cell(0).visit(route, 0, 0, 0)).join();
+            trip.views().forEach(view -> session.record(op, view));
+            if (route.callsBack()) {
+                session.record(new Event.Reentered(op, trip.sawOwnWrite(), 0));
+            }
+        }));
+    }
+}

@@ -1,0 +1,56 @@
+package dev.weft.tests.harness;
+
+/** What a client of a {@link TestCluster} can ask the test's JVM to do to the cluster. Each call waits until it is done. */
+public final class Faults {
+    static final String REQUEST = "@fault ";
+    static final String DONE = "done ";
+
+    private Faults() {}
+
+    /** Kills a node or controller. */
+    public static void kill(String process) {
+        ask("kill", process);
+    }
+
+    /** Starts a dead node or controller again, and returns once it listens. */
+    public static void start(String process) {
+        ask("start", process);
+    }
+
+    /** Freezes a node, a controller or a spawned client. */
+    public static void pause(String process) {
+        ask("signal", process, "STOP");
+    }
+
+    public static void resume(String process) {
+        ask("signal", process, "CONT");
+    }
+
+    public static void awaitReady() {
+        ask("ready", "");
+    }
+
+    /** The nodes that have been evicted so far and why, as a text to compare with a later one. */
+    public static String evictions() {
+        return ask("evictions", "");
+    }
+
+    /** Starts another client, which runs a method that takes no arguments. */
+    public static void spawn(String client, Class<?> type, String method) {
+        ask("spawn", client, type.getName(), method);
+    }
+
+    /** Waits for a spawned client, and throws unless its method returned. */
+    public static void awaitSuccess(String client) {
+        ask("succeed", client);
+    }
+
+    private static String ask(String... words) {
+        System.out.println(REQUEST + String.join(" ", words));
+        String answer = IO.readln();
+        if (!answer.startsWith(DONE)) {
+            throw new AssertionError(answer.replace('\t', '\n'));
+        }
+        return answer.substring(DONE.length());
+    }
+}

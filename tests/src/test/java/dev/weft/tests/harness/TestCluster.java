@@ -1,0 +1,148 @@
+package dev.weft.tests.harness;
+
+import dev.weft.local.ClusterSpec;
+import dev.weft.local.Folders;
+import dev.weft.local.Lifetime;
+import dev.weft.local.LocalCluster;
+import dev.weft.local.LocalProcess;
+import dev.weft.local.Signals;
+import dev.weft.membership.Admin;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+import org.opentest4j.AssertionFailedError;
+
+/** A local cluster that runs the test classes. Its logs stay in {@code target/clusters}; its data goes when it closes. */
+public final class TestCluster implements AutoCloseable {
+    /** The application: every class of this module. */
+    public static final Path APP = locationOf(TestCluster.class);
+
+    /** Lets the application use AssertJ, unwoven like the JDK. */
+    static final List<String> JVM_OPTIONS =
+            List.of("-Xbootclasspath/a:" + locationOf(Assertions.class) + ":" + locationOf(AssertionFailedError.class));
+
+    private final LocalCluster local;
+    private final Map<String, Command> clients = new ConcurrentHashMap<>();
+    private final AtomicInteger clientNumbers = new AtomicInteger();
+
+    private TestCluster(LocalCluster local) {
+        this.local = local;
+    }
+
+    public static TestCluster start(String name, int nodes) throws InterruptedException {
+        return start(name, ClusterSpec.of(nodes, List.of(APP)));
+    }
+
+    public static TestCluster start(String name, ClusterSpec spec) throws InterruptedException {
+        Path dir = APP.resolveSibling("clusters").resolve(name);
+        Folders.delete(dir);
+        List<String> options =
+                Stream.concat(JVM_OPTIONS.stream(), spec.jvmOptions().stream()).toList();
+        return new TestCluster(LocalCluster.up(dir, spec.withJvmOptions(options), Lifetime.OWNED, _ -> {}));
+    }
+
+    /** Kills, pauses, resumes and starts nodes and controllers. */
+    public LocalCluster local() {
+        return local;
+    }
+
+    public Path dir() {
+        return local.dir();
+    }
+
+    /** Starts a main class as a client. It may use {@link Faults}. */
+    public Command run(Class<?> main, String... args) {
+        return run("client-" + clientNumbers.incrementAndGet(), main.getName(), args);
+    }
+
+    /** Starts a main class with no cluster. */
+    public static Command runSingle(Class<?> main, String... args) {
+        return Command.weft(Stream.concat(Stream.of("run", "--single", "--app", APP, main.getName()), Stream.of(args))
+                .toArray());
+    }
+
+    /** Ends the clients, brings back every node and controller, and waits until the cluster is ready. */
+    public void mend() throws InterruptedException {
+        closeClients();
+        for (LocalProcess process : local.processes()) {
+            if (process.alive()) {
+                local.resume(process.name());
+            } else {
+                local.start(process.name());
+            }
+        }
+        local.awaitReady(Command.PATIENCE);
+    }
+
+    @Override
+    public void close() {
+        closeClients();
+        local.close();
+        Folders.delete(dir().resolve("data"));
+    }
+
+    private Command run(String name, String main, String... args) {
+        Command client = new Command(local.client(name, main, args), this::serve);
+        clients.put(name, client);
+        return client;
+    }
+
+    private void closeClients() {
+        clients.values().forEach(Command::close);
+        clients.clear();
+    }
+
+    /** The other end of {@link Faults}. */
+    private void serve(Command client, String line) {
+        if (line.startsWith(Faults.REQUEST)) {
+            try {
+                client.send(Faults.DONE
+                        + perform(line.substring(Faults.REQUEST.length()).split(" ", -1)));
+            } catch (InterruptedException | RuntimeException | AssertionError e) {
+                client.send(e.toString().replace('\n', '\t'));
+            }
+        }
+    }
+
+    private Object perform(String[] words) throws InterruptedException {
+        String name = words[1];
+        switch (words[0]) {
+            case "signal" -> {
+                Command client = clients.get(name);
+                Signals.send(
+                        words[2],
+                        client != null
+                                ? client.process().pid()
+                                : local.process(name).pid());
+            }
+            case "kill" -> local.kill(name);
+            case "start" -> local.start(name);
+            case "ready" -> local.awaitReady(Command.PATIENCE);
+            case "spawn" -> run(name, Invoke.class.getName(), words[2], words[3]);
+            case "succeed" -> clients.get(name).awaitSuccess();
+            case "evictions" -> {
+                try (Admin admin = Admin.connect(local.config())) {
+                    return admin.status(Command.PATIENCE).evictions().stream()
+                            .filter(departure -> departure.title().startsWith("node "))
+                            .toList();
+                }
+            }
+            default -> throw new IllegalArgumentException(words[0]);
+        }
+        return "";
+    }
+
+    private static Path locationOf(Class<?> type) {
+        try {
+            return Path.of(
+                    type.getProtectionDomain().getCodeSource().getLocation().toURI());
+        } catch (URISyntaxException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.SharedClasses;
+import dev.weft.thread.Application;
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+
+/**
+ * A one-process stand-in for the thread runtime that is as forgetful as the real one may be: it saves only the fields
+ * that a frame has marked, and drops each body as soon as it is idle. So a missed mark is a lost write.
+ */
+public final class ForgetfulThreads implements Threads {
+    /** Shared with the woven scenarios, which see this class unwoven. */
+    public static final AtomicInteger EXPOSURES = new AtomicInteger();
+
+    public static final AtomicInteger POLLS = new AtomicInteger();
+    public static final AtomicInteger CHECKPOINTS = new AtomicInteger();
+    public static final AtomicBoolean DEAD = new AtomicBoolean();
+    public static final AtomicBoolean UNSAVEABLE = new AtomicBoolean();
+
+    private static final ThreadLocal<Frame> FRAME = new ThreadLocal<>();
+
+    private final Map<Ref, Cell> cells = new ConcurrentHashMap<>();
+    Application application;
+
+    private static final class Cell {
+        final ReentrantLock monitor = new ReentrantLock();
+        final Condition waiters = monitor.newCondition();
+        Object body;
+        Frame constructing;
+        byte[] state;
+        int frames;
+    }
+
+    private Cell cell(Ref ref) {
+        return cells.computeIfAbsent(ref, _ -> new Cell());
+    }
+
+    @Override
+    public Frame frame() {
+        return FRAME.get();
+    }
+
+    @Override
+    public byte[] call(Ref target, byte[] request) {
+        return inFrame(target, null, frame -> application.invoke(frame, request));
+    }
+
+    @Override
+    public <T> T inside(Ref ref, Object body, Function<Frame, T> code) {
+        return inFrame(ref, body, code);
+    }
+
+    private <T> T inFrame(Ref ref, Object expected, Function<Frame, T> code) {
+        Cell cell = cell(ref);
+        Frame outer = FRAME.get();
+        Frame frame = new Frame(ref);
+        synchronized (cell) {
+            if (expected != null && cell.body != expected) {
+                throw new RefusedError("dropped");
+            }
+            cell.frames++;
+        }
+        switchTo(outer, frame);
+        try {
+            bind(cell, frame);
+            return code.apply(frame);
+        } finally {
+            switchTo(frame, outer);
+            synchronized (cell) {
+                long fields = frame.written | frame.reached;
+                if (cell.state != null && cell.body != null && fields != 0) {
+                    cell.state = application.saveFields(cell.body, cell.state, fields);
+                }
+                if (--cell.frames == 0 && cell.body != null && !application.mustStay(cell.body)) {
+                    cell.body = null;
+                }
+            }
+        }
+    }
+
+    private void bind(Cell cell, Frame frame) {
+        synchronized (cell) {
+            if (cell.constructing != null) {
+                frame.bind(cell.constructing.body());
+                return;
+            }
+            if (cell.state == null) {
+                cell.constructing = frame;
+                try {
+                    cell.body = application.construct(frame);
+                    cell.state = application.save(cell.body);
+                } catch (Throwable thrown) {
+                    throw SharedClasses.rethrow(thrown);
+                } finally {
+                    cell.constructing = null;
+                }
+            } else if (cell.body == null) {
+                cell.body = application.load(frame.ref(), cell.state);
+            }
+            frame.bind(cell.body);
+        }
+    }
+
+    private static void switchTo(Frame from, Frame to) {
+        if (from != null) {
+            from.running = null;
+        }
+        if (to != null) {
+            to.running = Thread.currentThread();
+        }
+        FRAME.set(to);
+    }
+
+    @Override
+    @SuppressWarnings("LockNotBeforeTry")
+    public void enter(Ref ref) {
+        cell(ref).monitor.lock();
+    }
+
+    @Override
+    public void exit(Ref ref) {
+        cell(ref).monitor.unlock();
+        if (UNSAVEABLE.get()) {
+            throw new RefusedError("cannot be saved");
+        }
+    }
+
+    @Override
+    @SuppressWarnings("WaitNotInLoop")
+    public void await(Ref ref, long nanos) throws InterruptedException {
+        cell(ref).waiters.awaitNanos(nanos == 0 ? Long.MAX_VALUE : nanos);
+    }
+
+    @Override
+    public void signal(Ref ref, boolean all) {
+        cell(ref).waiters.signalAll();
+    }
+
+    @Override
+    public boolean holds(Ref ref) {
+        return cell(ref).monitor.isHeldByCurrentThread();
+    }
+
+    @Override
+    public void checkpoint() {
+        CHECKPOINTS.incrementAndGet();
+    }
+
+    @Override
+    public void pin(int change) {}
+
+    @Override
+    public void poll() {
+        POLLS.incrementAndGet();
+        pollInHandler();
+    }
+
+    @Override
+    public void pollInHandler() {
+        if (DEAD.get() && frame() != null) {
+            throw new ThreadFailedError("dead");
+        }
+    }
+
+    @Override
+    public void expose() {
+        if (frame() != null) {
+            EXPOSURES.incrementAndGet();
+        }
+    }
+
+    @Override
+    public boolean exists(Ref ref) {
+        return cell(ref).state != null;
+    }
+
+    // The rest passes straight through the code under test, and is tested on real clusters.
+
+    @Override
+    public long fencingToken(Ref ref) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean delete(Ref ref) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<Ref> refs(String type) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ThreadId current() {
+        return new ThreadId(1, Thread.currentThread().threadId());
+    }
+
+    @Override
+    public Outcome start(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void interrupt(ThreadId thread) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isAlive(ThreadId thread) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Outcome join(ThreadId thread, long nanos) {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.weft.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Runs each public static method of the classes in {@code dev.weft.scenarios}, woven, on a fresh runtime. */
+class WovenCodeTest {
+    private static final AppCode CODE = AppCode.load(List.of(scenarios()));
+
+    /** A class path with the scenarios alone, so that everything else stays unwoven. */
+    private static Path scenarios() {
+        try {
+            Path root = Files.createTempDirectory(Path.of("target"), "scenarios");
+            Path folder = Files.createDirectories(root.resolve("dev/weft/scenarios"));
+            try (Stream<Path> files = Files.list(Path.of("target/test-classes/dev/weft/scenarios"))) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, folder.resolve(file.getFileName()));
+                }
+            }
+            return root;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @TestFactory
+    Stream<DynamicTest> wovenCodeBehavesAsInOneProcess() {
+        return Stream.of("Calling", "Comparing", "Locking", "Saving", "Refusing", "Watching")
+                .flatMap(WovenCodeTest::testsOf);
+    }
+
+    private static Stream<DynamicTest> testsOf(String name) {
+        try {
+            List<Method> methods = Stream.of(CODE.loader()
+                            .loadClass("dev.weft.scenarios." + name)
+                            .getMethods())
+                    .filter(method -> Modifier.isStatic(method.getModifiers()))
+                    .toList();
+            assertThat(methods).isNotEmpty();
+            return methods.stream()
+                    .map(method -> DynamicTest.dynamicTest(name + "." + method.getName(), () -> run(method)));
+        } catch (ClassNotFoundException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static void run(Method scenario) throws Throwable {
+        ForgetfulThreads threads = new ForgetfulThreads();
+        try (ObjectSpace space = new ObjectSpace(CODE, threads, "node")) {
+            threads.application = space.application();
+            space.install();
+            scenario.invoke(null);
+        } catch (InvocationTargetException e) {
+            throw new AssertionError(scenario.getName() + ": " + e.getCause(), e.getCause());
+        } finally {
+            ForgetfulThreads.DEAD.set(false);
+            ForgetfulThreads.UNSAVEABLE.set(false);
+        }
+    }
+}

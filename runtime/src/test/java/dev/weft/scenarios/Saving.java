@@ -1,0 +1,103 @@
+package dev.weft.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.Shared;
+import dev.weft.Weft;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Every way of changing state marks it, or the forgetful runtime would lose the change. */
+public final class Saving {
+    private Saving() {}
+
+    static class Counted {
+        long inherited;
+    }
+
+    @Shared
+    static class State extends Counted {
+        private static final VarHandle COUNT = count();
+
+        private final List<String> names = new ArrayList<>();
+        private final int[] table = new int[2];
+        private final AtomicLong atomic = new AtomicLong();
+        private final Tally tally = new Tally();
+        private int count;
+        private transient int scratch;
+
+        private static VarHandle count() {
+            try {
+                return MethodHandles.lookup().findVarHandle(State.class, "count", int.class);
+            } catch (ReflectiveOperationException e) {
+                throw new AssertionError(e);
+            }
+        }
+
+        class Tally {
+            void add() {
+                count++;
+                names.add("inner");
+            }
+        }
+
+        void run(String how) throws Exception {
+            switch (how) {
+                case "inherited" -> inherited += count > 0 ? 1 : 2;
+                case "array" -> table[1]++;
+                case "nestmate" -> addTo(this);
+                case "inner" -> tally.add();
+                case "varhandle" -> COUNT.set(this, 9);
+                case "reflection" -> State.class.getDeclaredField("count").setInt(this, 8);
+                case "lambda thread" -> runAndJoin(() -> names.add("lambda"));
+                case "inner thread" -> runAndJoin(new Tally()::add);
+                case "parallel" ->
+                    java.util.stream.LongStream.range(0, 100).parallel().forEach(i -> atomic.addAndGet(i));
+                default -> scratch++;
+            }
+        }
+
+        String show() {
+            return names + " " + table[1] + " " + atomic + " " + count + " " + inherited + " " + scratch;
+        }
+    }
+
+    private static void addTo(State state) {
+        state.names.add("nestmate");
+    }
+
+    private static void runAndJoin(Runnable task) throws Exception {
+        var future = new java.util.concurrent.FutureTask<>(task, null);
+        new Thread(future).start();
+        future.get();
+    }
+
+    private static String after(String how) throws Exception {
+        State state = Weft.get(State.class, how);
+        state.show();
+        state.run(how);
+        return state.show();
+    }
+
+    public static void marksFieldsHoweverTheyAreReached() throws Exception {
+        assertThat(after("inherited")).isEqualTo("[] 0 0 0 2 0");
+        assertThat(after("array")).isEqualTo("[] 1 0 0 0 0");
+        assertThat(after("nestmate")).isEqualTo("[nestmate] 0 0 0 0 0");
+        assertThat(after("inner")).isEqualTo("[inner] 0 0 1 0 0");
+        assertThat(after("varhandle")).isEqualTo("[] 0 0 9 0 0");
+        assertThat(after("reflection")).isEqualTo("[] 0 0 8 0 0");
+    }
+
+    public static void savesWhatOtherThreadsDoInsideTheObject() throws Exception {
+        assertThat(after("lambda thread")).isEqualTo("[lambda] 0 0 0 0 0");
+        assertThat(after("inner thread")).isEqualTo("[inner] 0 0 1 0 0");
+        assertThat(after("parallel")).isEqualTo("[] 0 4950 0 0 0");
+    }
+
+    public static void keepsABodyWhoseTransientFieldIsInUse() throws Exception {
+        assertThat(after("transient")).isEqualTo("[] 0 0 0 0 1");
+    }
+}

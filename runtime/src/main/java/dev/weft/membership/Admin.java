@@ -1,50 +1,219 @@
 package dev.weft.membership;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.membership.ToController.Ask;
+import dev.weft.membership.ToController.Ask.Verb;
+import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
+import dev.weft.net.NettyNetwork;
+import dev.weft.net.Network;
+import dev.weft.wire.In;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A blocking client for tools. Not yet implemented. Every method throws {@link AdminException} on failure. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A blocking client of the controllers, for tools. It is not a member and holds no lease. Every method keeps trying
+ * until its limit, and throws {@link AdminException} on failure. Any thread may call it.
+ */
 public final class Admin implements AutoCloseable {
-    private Admin() {}
+    /** How long an answer from a follower waits for the leader's, which is newer. */
+    private static final long LEADER_GRACE = 500 * Timing.MILLI;
 
-    public static Admin connect(ClusterConfig config) {
-        return new Admin();
+    private static final long ATTEMPT = 3_000 * Timing.MILLI;
+    private static final long PAUSE = 100 * Timing.MILLI;
+
+    private final CarrierLoop loop;
+    private final Network network;
+    private final List<Address> controllers;
+
+    private Admin(ClusterConfig config) {
+        loop = CarrierLoop.start(bug -> {}); // it is logged, and calls then run into their limits
+        network = new NettyNetwork(loop, config);
+        controllers = config.controllers();
     }
 
+    /** Opens no connection yet, so it does not fail when the cluster is down. */
+    public static Admin connect(ClusterConfig config) {
+        return new Admin(config);
+    }
+
+    /** The leader's account, or if it does not answer, another controller's. */
     public ClusterStatus status(Duration limit) {
-        throw new AdminException("not implemented");
+        return survey(deadline(limit)).status;
     }
 
     public ClusterStatus awaitReady(Duration limit) {
-        throw new AdminException("not implemented");
+        long deadline = deadline(limit);
+        while (true) {
+            ClusterStatus status = survey(deadline).status;
+            if (status.ready()) {
+                return status;
+            }
+            pauseOrFail(deadline, "the cluster is not ready: " + String.join("; ", status.whyNotReady()));
+        }
     }
 
     public View view(Duration limit) {
-        throw new AdminException("not implemented");
+        return ClusterView.read(new In(ask(new Ask(Verb.VIEW, "", ""), limit)));
     }
 
+    /** Starts moving all copies off the node. {@link #status} shows how many are left. */
     public void drain(String node, Duration limit) {
-        throw new AdminException("not implemented");
+        ask(new Ask(Verb.DRAIN, node, ""), limit);
     }
 
     public void undrain(String node, Duration limit) {
-        throw new AdminException("not implemented");
+        ask(new Ask(Verb.UNDRAIN, node, ""), limit);
     }
 
+    /** Fails the member's threads as a crash would. If its process still runs, it joins again. */
     public void evict(long incarnation, Duration limit) {
-        throw new AdminException("not implemented");
+        ask(new Ask(Verb.EVICT, Long.toString(incarnation), "an operator asked for it"), limit);
     }
 
+    /** Lets every shard that is not served go on from whatever copy is left. Saved writes may be lost. */
     public void acceptDataLoss(Duration limit) {
-        throw new AdminException("not implemented");
+        long fence = status(limit).fenceEpoch();
+        ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(fence), ""), limit);
     }
 
+    /** Declares the thread dead. Its locks are freed once it is fenced. */
     public void condemn(ThreadId thread, String reason, Duration limit) {
-        throw new AdminException("not implemented");
+        ask(new Ask(Verb.CONDEMN, thread.toString(), reason), limit);
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        loop.close();
+    }
+
+    private byte[] ask(Ask ask, Duration limit) {
+        long deadline = deadline(limit);
+        while (true) {
+            Survey survey = survey(deadline);
+            String trouble = String.join("; ", survey.status.whyNotReady());
+            if (survey.status.leader() >= 0) {
+                try (Round round = new Round(List.of(survey.controller), ask)) {
+                    Reply reply = round.next(Math.min(ATTEMPT, deadline - loop.nanoTime()));
+                    if (reply != null && reply.message instanceof FromController.Answer answer) {
+                        return answer.body();
+                    } else if (reply != null && reply.message instanceof FromController.Refuse refusal) {
+                        throw new AdminException(refusal.reason());
+                    }
+                    trouble = "no confirmation came, so it may yet take effect; check the cluster's status";
+                }
+            }
+            pauseOrFail(deadline, "the controllers did not carry out the request: " + trouble);
+        }
+    }
+
+    private Survey survey(long deadline) {
+        List<Integer> all = IntStream.range(0, controllers.size()).boxed().toList();
+        while (true) {
+            Survey best = null;
+            List<String> troubles = new ArrayList<>(Collections.nCopies(all.size(), "no answer"));
+            try (Round round = new Round(all, new Ask(Verb.STATUS, "", ""))) {
+                long end = loop.nanoTime() + Math.clamp(deadline - loop.nanoTime(), LEADER_GRACE, ATTEMPT);
+                for (Reply reply; (reply = round.next(end - loop.nanoTime())) != null; ) {
+                    if (reply.message instanceof FromController.Answer answer) {
+                        Survey survey = new Survey(reply.controller, ClusterStatus.read(new In(answer.body())));
+                        if (survey.status.leader() == survey.controller) {
+                            return survey;
+                        }
+                        best = best == null || survey.status.epoch() > best.status.epoch() ? survey : best;
+                        end = loop.nanoTime() + LEADER_GRACE;
+                    } else if (reply.message instanceof FromController.Wait wait) {
+                        troubles.set(reply.controller, wait.reason());
+                    }
+                }
+            }
+            if (best != null) {
+                return best;
+            }
+            List<String> each = all.stream()
+                    .map(i -> controllers.get(i) + " (" + troubles.get(i) + ")")
+                    .toList();
+            pauseOrFail(
+                    deadline,
+                    "no controller answers at " + String.join(", ", each) + ": check that the cluster is running");
+        }
+    }
+
+    private long deadline(Duration limit) {
+        return loop.nanoTime() + limit.toNanos();
+    }
+
+    private void pauseOrFail(long deadline, String failure) {
+        if (deadline - loop.nanoTime() < PAUSE || Thread.currentThread().isInterrupted()) {
+            throw new AdminException(failure);
+        }
+        LockSupport.parkNanos(PAUSE);
+    }
+
+    private record Survey(int controller, ClusterStatus status) {}
+
+    /** A connection that ends without an answer is a {@code Wait} with the reason. */
+    private record Reply(int controller, FromController message) {}
+
+    /** One request to some controllers, each on a connection of its own. */
+    private final class Round implements AutoCloseable {
+        private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        private final List<Network.Connection> connections = new ArrayList<>();
+        private int due;
+
+        Round(List<Integer> indexes, Ask ask) {
+            due = indexes.size();
+            loop.execute(() -> indexes.forEach(index -> {
+                connections.add(network.connect(controllers.get(index), new Ear(index)));
+                connections.getLast().send(ask);
+            }));
+        }
+
+        /** Null once all have replied, or the time is up. */
+        @Nullable
+        Reply next(long nanos) {
+            try {
+                return due-- > 0 ? replies.poll(nanos, TimeUnit.NANOSECONDS) : null;
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new AdminException("interrupted while waiting for the controllers");
+            }
+        }
+
+        @Override
+        public void close() {
+            loop.execute(() -> connections.forEach(Network.Connection::close));
+        }
+
+        private final class Ear implements Network.Receiver {
+            private final int controller;
+
+            Ear(int controller) {
+                this.controller = controller;
+            }
+
+            @Override
+            public void received(In frame) {
+                try {
+                    replies.add(new Reply(controller, FromController.read(frame)));
+                } catch (IllegalArgumentException e) {
+                    closed(String.valueOf(e.getMessage()));
+                }
+            }
+
+            @Override
+            public void closed(String reason) {
+                replies.add(new Reply(controller, new FromController.Wait(reason)));
+            }
+        }
+    }
 }

@@ -14,7 +14,24 @@ import java.util.function.Function;
 
 /** Encodings that the membership protocol's messages and states share. */
 public final class Codec {
+    /** Of the messages to, from and between controllers. */
+    private static final int VERSION = 1;
+
     private Codec() {}
+
+    /** Starts a frame. */
+    public static Out tag(Out out, int tag) {
+        return out.u8(VERSION).u8(tag);
+    }
+
+    public static int tag(In in) {
+        int version = in.u8();
+        if (version != VERSION) {
+            throw new IllegalArgumentException("the peer speaks version " + version
+                    + " of the membership protocol, not " + VERSION + ": run the same release of Weft on both");
+        }
+        return in.u8();
+    }
 
     public static <T> void list(Out out, Collection<T> items, BiConsumer<T, Out> writer) {
         out.varint(items.size());

@@ -1,0 +1,169 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.PeerMessage.Beat;
+import dev.weft.controller.quorum.Peers;
+import dev.weft.controller.quorum.Ticks;
+import dev.weft.controller.state.Applied;
+import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.Command;
+import dev.weft.controller.state.Registration;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.ClusterStatus.ControllerInfo;
+import dev.weft.membership.ClusterStatus.MemberInfo;
+import dev.weft.membership.ClusterView;
+import dev.weft.membership.Codec;
+import dev.weft.membership.FromController;
+import dev.weft.membership.ToController;
+import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.placement.Entry;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers tools. A command is answered once it has been applied here. */
+final class AdminDesk {
+    private static final int REASONS_SHOWN = 10;
+
+    private final Peers peers;
+    private final Watch watch;
+    private final Grants grants;
+    private final CrashProofs proofs;
+    private final RandomGenerator random;
+    private final Consumer<Command> submit;
+    private final Map<Long, Session> waiting = new HashMap<>();
+
+    AdminDesk(
+            Peers peers,
+            Watch watch,
+            Grants grants,
+            CrashProofs proofs,
+            RandomGenerator random,
+            Consumer<Command> submit) {
+        this.peers = peers;
+        this.watch = watch;
+        this.grants = grants;
+        this.proofs = proofs;
+        this.random = random;
+        this.submit = submit;
+    }
+
+    void ask(ClusterState state, Session session, ToController.Ask ask) {
+        Command command = switch (ask.verb()) {
+            case STATUS, VIEW -> null;
+            case DRAIN -> new Command.Drain(ask.subject(), true);
+            case UNDRAIN -> new Command.Drain(ask.subject(), false);
+            case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
+            case ACCEPT_DATA_LOSS -> new Command.AcceptDataLoss(Long.parseLong(ask.subject()));
+            case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
+        };
+        if (command == null) {
+            session.send(new FromController.Answer(Codec.bytes(state.view())));
+        } else {
+            long id = random.nextLong();
+            waiting.put(id, session);
+            submit.accept(new Command.Receipt(id, command));
+        }
+    }
+
+    void applied(Applied change) {
+        change.receipts().forEach((id, failure) -> {
+            Session session = waiting.remove(id);
+            if (session != null) {
+                session.send(
+                        failure.isEmpty()
+                                ? new FromController.Answer(new byte[0])
+                                : new FromController.Refuse(failure));
+            }
+        });
+    }
+
+    void closed(Session session) {
+        waiting.values().remove(session);
+    }
+
+    /** Works before this controller has caught up too, to say what it is waiting for. */
+    ClusterStatus status(@Nullable ClusterState state, Beat own) {
+        List<String> reasons = new ArrayList<>();
+        List<ControllerInfo> controllers = IntStream.range(0, peers.size())
+                .mapToObj(index -> controller(index, own, reasons))
+                .toList();
+        Beat leader = own.post().leads() ? own : peers.leader();
+        if (leader == null) {
+            reasons.add(
+                    "the controllers have no leader; if most of them have restarted, all must run before they go on");
+        }
+        ClusterView view = state == null ? ClusterView.EMPTY : state.view();
+        if (view.stableEpoch() < view.fenceEpoch()) {
+            reasons.add("dead threads and leases are still being fenced");
+        }
+        String placement = state == null ? null : state.placer().whyNotReady();
+        if (placement != null) {
+            reasons.add(placement);
+        }
+        List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
+        List<Entry> shards = IntStream.range(0, view.shards().count())
+                .mapToObj(view.shards()::entry)
+                .toList();
+        return new ClusterStatus(
+                reasons.stream().limit(REASONS_SHOWN).toList(),
+                view.epoch(),
+                view.fenceEpoch(),
+                view.stableEpoch(),
+                leader == null ? -1 : leader.index(),
+                controllers,
+                members,
+                shards.size(),
+                (int) shards.stream().filter(Entry::serving).count(),
+                (int) shards.stream().filter(Entry::whole).count(),
+                view.stuck(),
+                view.departures());
+    }
+
+    private ControllerInfo controller(int index, Beat own, List<String> reasons) {
+        Beat beat = index == own.index() ? own : peers.lastBeat(index);
+        Address address = peers.address(index);
+        boolean reachable = beat == own || peers.hears(index);
+        boolean caughtUp = reachable && beat != null && beat.post().caughtUp();
+        if (!caughtUp) {
+            reasons.add(
+                    "controller " + index + " at " + address + (reachable ? " has not caught up" : " does not answer"));
+        }
+        return new ControllerInfo(
+                index, address, beat == null ? "" : beat.machine(), beat == null ? 0 : beat.pid(), reachable, caughtUp);
+    }
+
+    private List<MemberInfo> members(ClusterState state, List<String> reasons) {
+        Layout layout = state.view().shards();
+        List<Layout.Load> loads = layout.loads();
+        Map<Long, Node> nodes = new HashMap<>();
+        layout.nodes().forEach(node -> nodes.put(node.incarnation(), node));
+        List<MemberInfo> members = new ArrayList<>();
+        for (Registration member : state.members()) {
+            long incarnation = member.incarnation();
+            Node node = nodes.get(incarnation);
+            Layout.Load load = node == null ? new Layout.Load(0, 0) : loads.get(node.id());
+            if (node != null
+                    && (grants.session(incarnation) == null
+                            || watch.isQuiet(incarnation)
+                            || proofs.seesGone(member.profile().process()))) {
+                reasons.add(member.profile().title() + " does not answer");
+            }
+            members.add(new MemberInfo(
+                    incarnation,
+                    member.profile(),
+                    Ticks.toMillis(watch.silenceTicks(incarnation)),
+                    node != null && node.draining(),
+                    load.primaries(),
+                    load.copies()));
+        }
+        return members;
+    }
+}

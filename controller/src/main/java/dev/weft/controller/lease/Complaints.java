@@ -1,0 +1,111 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.PeerMessage.Complained;
+import dev.weft.controller.quorum.Ticks;
+import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.Command;
+import dev.weft.membership.Profile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Gathers complaints of broken links on the leader, and evicts one end of each: first those that the controllers cannot
+ * hear either, then between two nodes the one in most complaints, and then clients.
+ */
+final class Complaints {
+    private static final int GATHER_TICKS = Ticks.ofMillis(300);
+
+    private final Watch watch;
+    private final Set<Complained> open = new LinkedHashSet<>();
+    private long firstAt;
+
+    Complaints(Watch watch) {
+        this.watch = watch;
+    }
+
+    void add(Complained complaint) {
+        if (open.isEmpty()) {
+            firstAt = watch.now();
+        }
+        open.add(complaint);
+    }
+
+    List<Command> verdicts(ClusterState state, Jury jury) {
+        List<Command> verdicts = new ArrayList<>();
+        if (open.isEmpty() || watch.now() - firstAt < GATHER_TICKS) {
+            return verdicts;
+        }
+        // A pause explains a complaint. If the link is still broken after it, the complaint will come again.
+        open.removeIf(complaint -> complaint.by() == complaint.of()
+                || ends(complaint).anyMatch(end -> state.member(end) == null || watch.justReturned(end)));
+        for (long member : jury.quiet()) {
+            if (!close(member).isEmpty()) {
+                verdicts.add(new Command.Evict(member, "neither its peers nor the controllers could reach it"));
+            }
+        }
+        while (!open.isEmpty()) {
+            long victim = victim(state);
+            List<Long> accusers = close(victim);
+            String others = accusers.size() > 1 ? " and " + (accusers.size() - 1) + " more" : "";
+            String reason = "the link between it and "
+                    + profile(state, accusers.getFirst()).title() + others + " was broken";
+            verdicts.add(new Command.Evict(victim, reason, false, accusers));
+        }
+        return verdicts;
+    }
+
+    /** Links between nodes come first: a node that is cut off from everybody then costs no client. */
+    private long victim(ClusterState state) {
+        Predicate<Long> isNode = member -> profile(state, member).isNode();
+        List<Long> candidates = open.stream()
+                .filter(complaint -> ends(complaint).allMatch(isNode))
+                .flatMap(Complaints::ends)
+                .toList();
+        if (candidates.isEmpty()) {
+            candidates = open.stream()
+                    .flatMap(Complaints::ends)
+                    .filter(isNode.negate())
+                    .toList();
+        }
+        Map<Long, Integer> counts = new TreeMap<>();
+        candidates.forEach(member -> counts.merge(member, 1, Integer::sum));
+        int most = Collections.max(counts.values());
+        counts.values().removeIf(count -> count < most);
+        // Of equals, spare one that holds a shard's second copy, then an accuser, then the one that has served longer.
+        return Collections.max(
+                counts.keySet(),
+                Comparator.<Long, Boolean>comparing(member -> !state.placer().critical(member))
+                        .thenComparing(member -> open.stream().anyMatch(complaint -> complaint.of() == member))
+                        .thenComparing(Comparator.naturalOrder()));
+    }
+
+    /** Drops the member's complaints, made or received, and returns their other ends. */
+    private List<Long> close(long member) {
+        Predicate<Complained> involves = complaint -> complaint.by() == member || complaint.of() == member;
+        List<Long> others = open.stream()
+                .filter(involves)
+                .flatMap(Complaints::ends)
+                .filter(end -> end != member)
+                .distinct()
+                .toList();
+        open.removeIf(involves);
+        return others;
+    }
+
+    private static Stream<Long> ends(Complained complaint) {
+        return Stream.of(complaint.by(), complaint.of());
+    }
+
+    private static Profile profile(ClusterState state, long member) {
+        return Objects.requireNonNull(state.member(member)).profile();
+    }
+}

@@ -1,0 +1,324 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.Consensus;
+import dev.weft.controller.quorum.PeerMessage;
+import dev.weft.controller.quorum.PeerMessage.Beat;
+import dev.weft.controller.quorum.PeerMessage.Testimony;
+import dev.weft.controller.quorum.Peers;
+import dev.weft.controller.quorum.Seating;
+import dev.weft.controller.quorum.Ticks;
+import dev.weft.controller.state.Applied;
+import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.Command;
+import dev.weft.controller.state.Registration;
+import dev.weft.loop.Loop;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.Codec;
+import dev.weft.membership.Departure;
+import dev.weft.membership.FromController;
+import dev.weft.membership.ProcessId;
+import dev.weft.membership.Processes;
+import dev.weft.membership.ToController;
+import dev.weft.membership.ViewDelta;
+import dev.weft.model.Address;
+import dev.weft.net.Network;
+import dev.weft.wire.In;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One controller, over a loop, a network and a log that may each be real or simulated. Runs under the loop lock. */
+public final class ControllerCore {
+    private static final Logger log = LoggerFactory.getLogger(ControllerCore.class);
+
+    private static final int BEAT_TICKS = Ticks.ofMillis(100);
+
+    /**
+     * What a controller is told at its start.
+     *
+     * @param firstNodes how many nodes must have joined before the shards are first placed
+     */
+    public record Settings(
+            List<Address> controllers, int index, String machine, ProcessId process, int shards, int firstNodes) {}
+
+    private final Loop loop;
+    private final Network network;
+    private final Consensus consensus;
+    private final Settings settings;
+    private final Peers peers;
+    private final Seating seating;
+    private final Watch watch;
+    private final Grants grants;
+    private final CrashProofs proofs;
+    private final Admission admission;
+    private final AdminDesk desk;
+
+    private @Nullable Leadership leadership;
+    private @Nullable Beat lastBeat;
+    private long arrivals;
+
+    public ControllerCore(
+            Loop loop,
+            Network network,
+            Consensus consensus,
+            Processes processes,
+            RandomGenerator random,
+            Settings settings) {
+        this.loop = loop;
+        this.network = network;
+        this.consensus = consensus;
+        this.settings = settings;
+        peers = new Peers(settings.index(), settings.controllers(), network);
+        seating = new Seating(
+                consensus,
+                peers,
+                () -> ClusterState.empty(settings.shards(), settings.firstNodes()),
+                random,
+                new StateListener());
+        watch = new Watch(loop);
+        grants = new Grants(seating, watch);
+        proofs = new CrashProofs(loop, settings.process(), processes, seating, watch, this::submit);
+        admission = new Admission(watch, proofs, this::submit);
+        desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
+    }
+
+    public void start() {
+        network.accept(connection -> new Incoming(new Session(connection), ++arrivals));
+        seating.start();
+        tick();
+    }
+
+    public ClusterStatus status() {
+        return desk.status(seating.state(), beat());
+    }
+
+    private void tick() {
+        loop.schedule(Ticks.NANOS, this::tick);
+        watch.tick();
+        peers.tick();
+        seating.tick();
+        ClusterState state = seating.state();
+        if (state != null) {
+            proofs.tick(state);
+        }
+        sendBeat(watch.now() % BEAT_TICKS == 0);
+        wakeLeader();
+    }
+
+    private Testimony testimony() {
+        ClusterState state = seating.state();
+        return state == null ? Testimony.NONE : watch.testimony(state);
+    }
+
+    private Beat beat() {
+        List<Long> hears =
+                peers.fresh().stream().map(beat -> (long) beat.index()).toList();
+        return new Beat(
+                settings.index(), settings.machine(), settings.process().pid(), hears, seating.post(), testimony());
+    }
+
+    private void sendBeat(boolean evenIfSame) {
+        Beat beat = beat();
+        if (evenIfSame || !beat.equals(lastBeat)) {
+            lastBeat = beat;
+            peers.sendToAll(beat);
+        }
+    }
+
+    private Jury jury() {
+        Stream<Testimony> others = seating.colleagues().stream().map(Beat::testimony);
+        return new Jury(Stream.concat(Stream.of(testimony()), others).toList(), peers.majority());
+    }
+
+    private void wakeLeader() {
+        if (leadership != null) {
+            leadership.wake();
+        }
+    }
+
+    private void endLeadership() {
+        if (leadership != null) {
+            leadership.end();
+            leadership = null;
+        }
+    }
+
+    private void submit(Command command) {
+        toLeader(new PeerMessage.Submit(command));
+    }
+
+    private void toLeader(PeerMessage.Request request) {
+        if (leadership != null) {
+            leadership.take(request);
+            return;
+        }
+        Beat leader = peers.leader();
+        if (leader != null) {
+            peers.send(leader.index(), request);
+        }
+    }
+
+    private void fromPeer(PeerMessage message, long arrival) {
+        switch (message) {
+            case Beat beat -> {
+                peers.heard(beat, arrival);
+                seating.advance();
+                if (!beat.testimony().silent().isEmpty() || isFencing()) {
+                    wakeLeader();
+                }
+            }
+            case PeerMessage.Found found -> seating.pledge(found);
+            case PeerMessage.Request request -> {
+                // Incarnation numbers mean something only within one era.
+                if (leadership != null
+                        && seating.colleagues().stream().anyMatch(beat -> peers.arrivedBy(beat.index(), arrival))) {
+                    leadership.take(request);
+                }
+            }
+        }
+    }
+
+    private boolean isFencing() {
+        ClusterState state = seating.state();
+        return state != null && !state.leaseWaits().isEmpty();
+    }
+
+    private void fromMember(Session session, ToController message) {
+        ClusterState state = seating.state();
+        if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.STATUS) {
+            session.send(new FromController.Answer(Codec.bytes(status())));
+            return;
+        }
+        if (state == null) {
+            session.send(new FromController.Wait(String.join("; ", status().whyNotReady())));
+            return;
+        }
+        switch (message) {
+            case ToController.Join join -> {
+                proofs.addWitness(session, join.profile().process());
+                admission.join(state, session, join);
+            }
+            case ToController.Renew renew -> {
+                admission.forget(session);
+                grants.renew(state, session, renew);
+                if (session.member != null) {
+                    proofs.addWitness(session, session.member.profile().process());
+                }
+            }
+            case ToController.Gone gone -> proofs.gone(state, gone.process());
+            case ToController.Ask ask -> desk.ask(state, session, ask);
+            default -> {
+                if (session.member != null) {
+                    fromIncarnation(state, session, session.member, message);
+                }
+            }
+        }
+    }
+
+    private void fromIncarnation(ClusterState state, Session session, Registration member, ToController message) {
+        long from = member.incarnation();
+        switch (message) {
+            case ToController.Fetch fetch -> grants.fetch(state, session, fetch);
+            case ToController.Report report -> toLeader(new PeerMessage.Reported(from, report));
+            case ToController.Complain complain -> toLeader(new PeerMessage.Complained(from, complain.peer()));
+            case ToController.Condemn condemn -> submit(new Command.Condemn(condemn.thread(), condemn.reason()));
+            case ToController.Place place -> submit(new Command.Place(from, place.before(), place.reports()));
+            case ToController.Leave leave ->
+                submit(
+                        leave.threadsAbroad() || member.profile().isNode()
+                                ? Command.Evict.stopped(from, "it was stopped")
+                                : new Command.Depart(from));
+            case ToController.Suspect suspect -> {
+                Registration peer = state.member(suspect.peer());
+                if (peer != null) {
+                    proofs.suspect(peer);
+                }
+            }
+            default -> throw new IllegalArgumentException("unexpected message " + message);
+        }
+    }
+
+    private final class StateListener implements Seating.Listener {
+        @Override
+        public void applied(ClusterState state, Applied change) {
+            ViewDelta delta = change.delta();
+            if (delta != null) {
+                delta.joined().forEach(peer -> watch.add(peer.incarnation()));
+                delta.left().forEach(watch::remove);
+                for (Departure departure : delta.evicted()) {
+                    watch.remove(departure.incarnation());
+                    log.info("Epoch {}: {} (incarnation {})", delta.to(), departure, departure.incarnation());
+                }
+                grants.applied(state, delta);
+            }
+            admission.applied(state, change);
+            desk.applied(change);
+            if (isFencing()) {
+                sendBeat(false);
+            }
+            if (leadership != null) {
+                leadership.applied();
+            }
+        }
+
+        @Override
+        public void replaced() {
+            endLeadership();
+            watch.reset(seating.state());
+            grants.reset();
+        }
+
+        @Override
+        public void moved() {
+            ClusterState state = seating.state();
+            if (state == null || !seating.leads()) {
+                endLeadership();
+            } else if (leadership == null) {
+                leadership = new Leadership(loop, consensus, state, watch, ControllerCore.this::jury);
+            }
+            sendBeat(false);
+        }
+    }
+
+    /** A connection that arrived, from whoever it may be. */
+    private final class Incoming implements Network.Receiver {
+        private final Session session;
+        private final long arrival;
+
+        Incoming(Session session, long arrival) {
+            this.session = session;
+            this.arrival = arrival;
+        }
+
+        @Override
+        public void received(In frame) {
+            try {
+                int tag = Codec.tag(frame);
+                if (tag >= PeerMessage.FIRST_TAG) {
+                    fromPeer(PeerMessage.read(tag, frame), arrival);
+                } else {
+                    fromMember(session, ToController.read(tag, frame));
+                }
+            } catch (IllegalArgumentException e) {
+                log.warn("Dropping a connection: {}", e.getMessage());
+                session.connection.close();
+                closed("bad message");
+            }
+        }
+
+        @Override
+        public void closed(String reason) {
+            peers.closed(arrival);
+            grants.closed(session);
+            admission.forget(session);
+            desk.closed(session);
+            proofs.removeWitness(session);
+            if (session.member != null) {
+                proofs.suspect(session.member);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.Consensus;
+import dev.weft.controller.quorum.PeerMessage;
+import dev.weft.controller.quorum.Ticks;
+import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.Command;
+import dev.weft.controller.state.LogEntry;
+import dev.weft.loop.Loop;
+import dev.weft.membership.ClusterView;
+import dev.weft.membership.Codec;
+import dev.weft.membership.Timing;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * One spell as leader: turns requests and testimonies into log entries. It keeps one entry in flight, so whatever
+ * arrives meanwhile shares the next epoch. Nothing here need survive it, since members repeat what they have not seen
+ * take effect.
+ */
+final class Leadership {
+    private static final int IN_FLIGHT_TICKS = Ticks.ofMillis(1_000);
+    private static final int ENTRY_BYTES = 1 << 20;
+
+    /** Each epoch costs a message to every member, so a large cluster gets fewer: at 4,000 members, ten a second. */
+    private static final long GAP_NANOS_PER_MEMBER = 25_000;
+
+    /** Only the newest fence can become stable, so a stream of condemnations gives each barrier this long to end. */
+    private static final int CONDEMN_HOLD_TICKS = Ticks.ofMillis(500);
+
+    private final Loop loop;
+    private final Consensus consensus;
+    private final ClusterState state;
+    private final Watch watch;
+    private final Supplier<Jury> jury;
+    private final Barrier barrier;
+    private final Complaints complaints;
+
+    private final Set<Command> queued = new LinkedHashSet<>();
+    private final Set<Command> condemnations = new LinkedHashSet<>();
+
+    /** The tick at which the entry in flight was proposed, or 0. */
+    private long inFlightSince;
+
+    private long nextProposalAt;
+    private boolean awake;
+    private boolean over;
+
+    Leadership(Loop loop, Consensus consensus, ClusterState state, Watch watch, Supplier<Jury> jury) {
+        this.loop = loop;
+        this.consensus = consensus;
+        this.state = state;
+        this.watch = watch;
+        this.jury = jury;
+        barrier = new Barrier(watch);
+        complaints = new Complaints(watch);
+        nextProposalAt = loop.nanoTime();
+    }
+
+    void take(PeerMessage.Request request) {
+        switch (request) {
+            case PeerMessage.Submit(Command.Condemn condemn) -> condemnations.add(condemn);
+            case PeerMessage.Submit(Command command) -> queued.add(command);
+            case PeerMessage.Reported reported -> barrier.reported(reported.incarnation(), reported.report());
+            case PeerMessage.Complained complaint -> complaints.add(complaint);
+        }
+        wake();
+    }
+
+    void applied() {
+        inFlightSince = 0;
+        wake();
+    }
+
+    void end() {
+        over = true;
+    }
+
+    /** Decides soon, and once for all that has arrived by then. */
+    void wake() {
+        if (awake || (inFlightSince != 0 && watch.now() - inFlightSince < IN_FLIGHT_TICKS)) {
+            return;
+        }
+        awake = true;
+        long gap = nextProposalAt - loop.nanoTime();
+        if (gap >= Timing.MILLI) {
+            loop.schedule(gap, this::decide);
+        } else {
+            loop.atBatchEnd(this::decide);
+        }
+    }
+
+    private void decide() {
+        awake = false;
+        if (over) {
+            return;
+        }
+        Jury now = jury.get();
+        List<Command> batch = new ArrayList<>(barrier.verdicts(state, now));
+        ClusterView view = state.view();
+        boolean barrierEnds = batch.stream().anyMatch(Command.Stabilize.class::isInstance);
+        if (view.stableEpoch() == view.fenceEpoch() || barrierEnds || barrier.age(view) >= CONDEMN_HOLD_TICKS) {
+            queued.addAll(condemnations);
+            condemnations.clear();
+        }
+        int bytes = 0;
+        for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {
+            batch.add(next.next());
+            bytes += Codec.bytes(batch.getLast()).length;
+        }
+        for (long member : now.silent()) {
+            if (state.member(member) != null) {
+                batch.add(new Command.Evict(member, "the controllers heard nothing from it for a whole lease"));
+            }
+        }
+        batch.addAll(complaints.verdicts(state, now));
+        if (!batch.isEmpty()) {
+            inFlightSince = watch.now();
+            nextProposalAt =
+                    loop.nanoTime() + GAP_NANOS_PER_MEMBER * state.members().size();
+            consensus.propose(Codec.bytes(new LogEntry.Batch(batch)));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.PeerMessage.Testimony;
+import dev.weft.controller.quorum.Ticks;
+import dev.weft.controller.state.ClusterState;
+import dev.weft.loop.Loop;
+import dev.weft.membership.Timing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One controller's record of when it heard each member and when it last granted it a lease. Silence is counted in
+ * ticks, which can only be too slow to blame; leases are timed by the clock, which does not stop for a pause.
+ */
+final class Watch {
+    private static final int QUIET_TICKS = Ticks.ofMillis(1_000);
+    private static final int SILENT_TICKS = Ticks.ofMillis(2_750);
+    private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(750);
+
+    private final Loop loop;
+    private final Map<Long, Heard> members = new LinkedHashMap<>();
+    private final Map<Long, Long> grantedAt = new LinkedHashMap<>();
+
+    /** Grants that this controller has forgotten, in an earlier run or under an earlier seat, were no later than this. */
+    private long forgottenGrantsAt;
+
+    private long lastGrantAt;
+    private long tick = 1;
+
+    Watch(Loop loop) {
+        this.loop = loop;
+        lastGrantAt = loop.nanoTime();
+        forgottenGrantsAt = lastGrantAt;
+    }
+
+    /** Counts everybody as heard just now. */
+    void reset(@Nullable ClusterState state) {
+        forgottenGrantsAt = lastGrantAt;
+        members.clear();
+        if (state != null) {
+            state.members().forEach(member -> add(member.incarnation()));
+        }
+    }
+
+    void add(long incarnation) {
+        members.put(incarnation, new Heard());
+    }
+
+    void remove(long incarnation) {
+        members.remove(incarnation);
+    }
+
+    long now() {
+        return tick;
+    }
+
+    /**
+     * Notes a grant. Returns whether the renewal counts as hearing the member: one that cannot hear the grants has no
+     * lease, and must be evicted however often it asks.
+     */
+    boolean grant(long incarnation, long acknowledgedTick) {
+        lastGrantAt = loop.nanoTime();
+        grantedAt.put(incarnation, lastGrantAt);
+        Heard member = members.get(incarnation);
+        if (member == null || acknowledgedTick == 0 || tick - acknowledgedTick > RECENT_GRANT_TICKS) {
+            return false;
+        }
+        if (member.silence >= QUIET_TICKS) {
+            member.returnedAt = tick;
+        }
+        member.silence = 0;
+        return true;
+    }
+
+    void tick() {
+        tick++;
+        // When nearly everybody falls silent at once, the fault is more likely here. Blame at half speed.
+        long quiet = members.values().stream()
+                .filter(member -> member.silence >= QUIET_TICKS)
+                .count();
+        boolean doubtSelf = quiet >= 2 && quiet * 10 >= members.size() * 9L;
+        if (!doubtSelf || tick % 2 == 0) {
+            members.values().forEach(member -> member.silence++);
+        }
+        long now = loop.nanoTime();
+        grantedAt.values().removeIf(at -> now - at >= Timing.LEASE_WAIT);
+    }
+
+    long silenceTicks(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member == null ? 0 : member.silence;
+    }
+
+    boolean isQuiet(long incarnation) {
+        return silenceTicks(incarnation) >= QUIET_TICKS;
+    }
+
+    /** Whether the member was quiet until a moment ago, so that complaints by it or of it may be out of date. */
+    boolean justReturned(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member != null && member.returnedAt != 0 && tick - member.returnedAt < QUIET_TICKS;
+    }
+
+    Testimony testimony(ClusterState state) {
+        boolean forgottenMayRun = loop.nanoTime() - forgottenGrantsAt < Timing.LEASE_WAIT;
+        List<Long> leased = state.leaseWaits().keySet().stream()
+                .filter(evicted -> forgottenMayRun || grantedAt.containsKey(evicted))
+                .toList();
+        return new Testimony(state.view().epoch(), silentFor(QUIET_TICKS), silentFor(SILENT_TICKS), leased);
+    }
+
+    private List<Long> silentFor(int ticks) {
+        return members.entrySet().stream()
+                .filter(member -> member.getValue().silence >= ticks)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static final class Heard {
+        long silence;
+        long returnedAt;
+    }
+}

@@ -1,0 +1,136 @@
+package dev.weft.controller.quorum;
+
+import dev.weft.controller.quorum.Consensus.Group;
+import dev.weft.controller.quorum.Consensus.Position;
+import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.state.Command;
+import dev.weft.membership.Codec;
+import dev.weft.membership.ToController;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/** What controllers send each other, outside the log. Tags follow those of {@link ToController}, on the same port. */
+public sealed interface PeerMessage extends Writable {
+    int FIRST_TAG = 32;
+
+    static PeerMessage read(int tag, In in) {
+        return switch (tag - FIRST_TAG) {
+            case 0 ->
+                new Beat(in.count(), in.string(), in.varint(), Codec.numbers(in), Post.read(in), Testimony.read(in));
+            case 1 -> new Found(Group.read(in), Codec.list(in, Seat::read), in.bytes());
+            case 2 -> new Submit(Command.read(in));
+            case 3 -> new Reported(in.varint(), ToController.Report.read(in));
+            case 4 -> new Complained(in.varint(), in.varint());
+            default -> throw new IllegalArgumentException("malformed input: message type " + tag);
+        };
+    }
+
+    /**
+     * All that a controller has to say of itself. Sent when it changes, and ten times a second.
+     *
+     * @param hears the indexes of the controllers whose beats reach it
+     */
+    record Beat(int index, String machine, long pid, List<Long> hears, Post post, Testimony testimony)
+            implements PeerMessage {
+        @Override
+        public void write(Out out) {
+            Codec.numbers(
+                    Codec.tag(out, FIRST_TAG).varint(index).string(machine).varint(pid), hears);
+            post.write(out);
+            testimony.write(out);
+        }
+    }
+
+    /**
+     * Where a controller stands in {@link Seating}. The seat and the group are zeros until it has them.
+     *
+     * @param caughtUp it votes and has the state, so it grants leases
+     * @param knownSeats those that its log names as voters
+     */
+    record Post(
+            Seating.Stage stage,
+            Seat seat,
+            Group group,
+            Position saved,
+            boolean caughtUp,
+            boolean leads,
+            List<Seat> knownSeats)
+            implements Writable {
+        static Post read(In in) {
+            return new Post(
+                    Seating.Stage.values()[in.u8()],
+                    Seat.read(in),
+                    Group.read(in),
+                    Position.read(in),
+                    in.bool(),
+                    in.bool(),
+                    Codec.list(in, Seat::read));
+        }
+
+        @Override
+        public void write(Out out) {
+            seat.write(out.u8(stage.ordinal()));
+            group.write(out);
+            saved.write(out);
+            Codec.list(out.bool(caughtUp).bool(leads), knownSeats);
+        }
+    }
+
+    /**
+     * What one controller knows of the members, as of the epoch that it has applied.
+     *
+     * @param quiet members that it has not heard for a second
+     * @param silent members that it has not heard for long enough to evict them
+     * @param leased evicted members whose last grant from it may not have run out
+     */
+    record Testimony(long epoch, List<Long> quiet, List<Long> silent, List<Long> leased) implements Writable {
+        public static final Testimony NONE = new Testimony(0, List.of(), List.of(), List.of());
+
+        static Testimony read(In in) {
+            return new Testimony(in.varint(), Codec.numbers(in), Codec.numbers(in), Codec.numbers(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            Codec.numbers(out.varint(epoch), quiet);
+            Codec.numbers(out, silent);
+            Codec.numbers(out, leased);
+        }
+    }
+
+    /** Asks the seats to pledge themselves to a new group, which starts from this state. */
+    record Found(Group group, List<Seat> seats, byte[] state) implements PeerMessage {
+        @Override
+        public void write(Out out) {
+            group.write(Codec.tag(out, FIRST_TAG + 1));
+            Codec.list(out, seats);
+            out.bytes(state);
+        }
+    }
+
+    /** For the leader. A follower passes it on once; whoever it came from repeats it if it is lost. */
+    sealed interface Request extends PeerMessage {}
+
+    record Submit(Command command) implements Request {
+        @Override
+        public void write(Out out) {
+            command.write(Codec.tag(out, FIRST_TAG + 2));
+        }
+    }
+
+    record Reported(long incarnation, ToController.Report report) implements Request {
+        @Override
+        public void write(Out out) {
+            report.writeFields(Codec.tag(out, FIRST_TAG + 3).varint(incarnation));
+        }
+    }
+
+    record Complained(long by, long of) implements Request {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, FIRST_TAG + 4).varint(by).varint(of);
+        }
+    }
+}

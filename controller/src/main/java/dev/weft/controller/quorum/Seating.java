@@ -1,0 +1,352 @@
+package dev.weft.controller.quorum;
+
+import dev.weft.controller.quorum.Consensus.Group;
+import dev.weft.controller.quorum.Consensus.Saved;
+import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.Standing;
+import dev.weft.controller.quorum.PeerMessage.Beat;
+import dev.weft.controller.quorum.PeerMessage.Found;
+import dev.weft.controller.quorum.PeerMessage.Post;
+import dev.weft.controller.state.Applied;
+import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.LogEntry;
+import dev.weft.membership.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets this controller a vote and the replicated state. A process never resumes a seat from its disk, which may be old.
+ *
+ * <pre>
+ * OPENING -> FREE      a new, empty seat is open, and the disk has been read
+ * FREE    -> JOINING   another controller leads; it will put this seat in the place of the old one
+ * JOINING -> VOTING    it has, and everything before that is applied here
+ * FREE    -> PLEDGED   all are FREE, and the one with the newest log names a new group and its first state
+ * PLEDGED -> VOTING    all have pledged
+ * any     -> OPENING   the seat failed, or its group can never have a leader again
+ * </pre>
+ *
+ * A seat enters one group at most, and a group starts only once every controller's present seat is pledged to it. So
+ * by then no earlier group has a seat left, and the logs that were compared can no longer grow.
+ */
+public final class Seating {
+    private static final Logger log = LoggerFactory.getLogger(Seating.class);
+
+    private static final int PLEDGE_TICKS = Ticks.ofMillis(3_000);
+    private static final int DOOMED_TICKS = Ticks.ofMillis(500);
+    private static final int REOPEN_TICKS = Ticks.ofMillis(1_000);
+
+    /** The last resort, for a group that should work and does not. It is long, since a new era evicts every member. */
+    private static final int HOPELESS_TICKS = Ticks.ofMillis(90_000);
+
+    private static final Seat NO_SEAT = new Seat(0, 0, 0);
+    private static final Group NO_GROUP = new Group(0, 0);
+
+    /** The order is part of the wire format. */
+    public enum Stage {
+        OPENING,
+        FREE,
+        PLEDGED,
+        JOINING,
+        VOTING
+    }
+
+    /** Hears of the state. */
+    public interface Listener {
+        void applied(ClusterState state, Applied change);
+
+        /** The state is a different object, or there is none. */
+        void replaced();
+
+        /** {@link #post} may have changed. */
+        void moved();
+    }
+
+    private final Consensus consensus;
+    private final Peers peers;
+    private final Supplier<ClusterState> emptyState;
+    private final RandomGenerator random;
+    private final Listener listener;
+
+    private Stage stage = Stage.OPENING;
+    private Seat seat = NO_SEAT;
+    private Group group = NO_GROUP;
+    private Saved saved = Saved.NONE;
+    private Standing standing = Standing.NONE;
+
+    /** From the pledge until the log has the first state. */
+    private @Nullable Found founding;
+
+    private @Nullable ClusterState state;
+    private int ticksInStage;
+    private int leaderlessTicks;
+    private boolean failed;
+
+    public Seating(
+            Consensus consensus,
+            Peers peers,
+            Supplier<ClusterState> emptyState,
+            RandomGenerator random,
+            Listener listener) {
+        this.consensus = consensus;
+        this.peers = peers;
+        this.emptyState = emptyState;
+        this.random = random;
+        this.listener = listener;
+    }
+
+    public void start() {
+        consensus.open(new SeatListener());
+    }
+
+    /** The state, once this controller has caught up. Until then it grants nothing and testifies to nothing. */
+    public @Nullable ClusterState state() {
+        return stage == Stage.VOTING ? state : null;
+    }
+
+    public boolean leads() {
+        return standing.leads() && state() != null;
+    }
+
+    public Post post() {
+        List<Seat> known = Stream.concat(standing.voters().stream(), standing.formerVoters().stream())
+                .toList();
+        return new Post(stage, seat, group, saved.position(), state() != null, leads(), known);
+    }
+
+    /** The beats of the others that have caught up with this controller's log. */
+    public List<Beat> colleagues() {
+        return peers.fresh().stream()
+                .filter(beat -> beat.post().caughtUp() && beat.post().group().equals(group))
+                .toList();
+    }
+
+    public void tick() {
+        ticksInStage++;
+        boolean leaderless = !leads() && peers.leader() == null && peers.allInTouch();
+        leaderlessTicks = leaderless ? leaderlessTicks + 1 : 0;
+        if (failed && ticksInStage >= REOPEN_TICKS) {
+            failed = false;
+            start();
+        } else if (stage == Stage.PLEDGED && ticksInStage > PLEDGE_TICKS) {
+            reopen("not all the controllers pledged");
+        } else if (stage == Stage.JOINING && ticksInStage > HOPELESS_TICKS) {
+            reopen("the leader could not add it; check that the controllers can reach each other on any port");
+        } else if (stage.compareTo(Stage.JOINING) >= 0
+                && leaderlessTicks > (canElect() ? HOPELESS_TICKS : DOOMED_TICKS)) {
+            reopen("its group can no longer elect a leader");
+        } else if (leads()) {
+            replaceSeats();
+        } else if (ticksInStage % REOPEN_TICKS == 0) {
+            proposeStart();
+        }
+        advance();
+    }
+
+    /** Takes the next step that the peers' beats allow. */
+    public void advance() {
+        Beat leader = peers.leader();
+        if (stage == Stage.FREE && leader != null) {
+            join(leader.post());
+        } else if (stage == Stage.FREE && peers.allInTouch()) {
+            foundIfNewest();
+        } else if (stage == Stage.PLEDGED && founding != null && allPledged()) {
+            consensus.start(group, founding.seats());
+            enter(Stage.VOTING);
+        } else if (group != NO_GROUP && leader != null && leader.post().group().era() > group.era()) {
+            reopen("a newer group has a leader");
+        }
+    }
+
+    public void pledge(Found found) {
+        if (stage == Stage.FREE && found.seats().contains(seat)) {
+            founding = found;
+            group = found.group();
+            enter(Stage.PLEDGED);
+        }
+    }
+
+    private void join(Post leader) {
+        // Raft knows a voter by its address: on a former voter's port, this empty seat would be counted as that voter.
+        if (leader.knownSeats().stream().anyMatch(known -> known.port() == seat.port())) {
+            reopen("its port was another seat's");
+            return;
+        }
+        group = leader.group();
+        consensus.start(group, List.of());
+        enter(Stage.JOINING);
+    }
+
+    private void foundIfNewest() {
+        List<Seat> seats = new ArrayList<>(List.of(seat));
+        for (Beat beat : peers.fresh()) {
+            int order = beat.post().saved().compareTo(saved.position());
+            if (beat.post().stage() != Stage.FREE || order > 0 || (order == 0 && beat.index() < peers.self())) {
+                return;
+            }
+            seats.add(beat.post().seat());
+        }
+        ClusterState first = replay(saved);
+        first.beginEra();
+        Found found = new Found(new Group(saved.position().era() + 1, random.nextLong()), seats, Codec.bytes(first));
+        log.info(
+                "Starting era {} of the controllers at epoch {}",
+                found.group().era(),
+                first.view().epoch());
+        peers.sendToAll(found);
+        pledge(found);
+    }
+
+    private ClusterState replay(Saved from) {
+        ClusterState replayed = from.snapshot().length == 0 ? null : ClusterState.read(from.snapshot());
+        for (byte[] bytes : from.entries()) {
+            LogEntry entry = LogEntry.read(bytes);
+            if (replayed == null && entry instanceof LogEntry.Start start) {
+                replayed = ClusterState.read(start.state());
+            } else if (replayed != null && entry instanceof LogEntry.Batch batch) {
+                replayed.apply(batch.commands());
+            }
+        }
+        return replayed == null ? emptyState.get() : replayed;
+    }
+
+    /** A founder that votes has seen all the pledges. */
+    private boolean allPledged() {
+        List<Post> pledged = inGroup();
+        return pledged.size() == peers.size() - 1 || pledged.stream().anyMatch(post -> post.stage() == Stage.VOTING);
+    }
+
+    private List<Post> inGroup() {
+        return peers.fresh().stream()
+                .map(Beat::post)
+                .filter(post -> post.group().equals(group))
+                .toList();
+    }
+
+    private boolean canElect() {
+        List<Seat> present = Stream.concat(Stream.of(seat), inGroup().stream().map(Post::seat))
+                .toList();
+        Predicate<List<Seat>> quorate =
+                voters -> voters.stream().filter(present::contains).count() >= peers.majority();
+        if (standing.voters().isEmpty()) {
+            return founding != null;
+        }
+        return quorate.test(standing.voters())
+                && (standing.formerVoters().isEmpty() || quorate.test(standing.formerVoters()));
+    }
+
+    private void replaceSeats() {
+        for (Post post : inGroup()) {
+            if (post.stage().compareTo(Stage.JOINING) >= 0
+                    && !standing.voters().contains(post.seat())
+                    && standing.formerVoters().isEmpty()) {
+                consensus.setVoters(standing.voters().stream()
+                        .map(voter -> voter.index() == post.seat().index() ? post.seat() : voter)
+                        .toList());
+                return;
+            }
+        }
+    }
+
+    private void proposeStart() {
+        if (standing.leads() && founding != null) {
+            consensus.propose(Codec.bytes(new LogEntry.Start(founding.state())));
+        }
+    }
+
+    private void reopen(String why) {
+        log.info("Giving up this controller's seat: {}", why);
+        leaveSeat();
+        start();
+    }
+
+    private void leaveSeat() {
+        seat = NO_SEAT;
+        group = NO_GROUP;
+        standing = Standing.NONE;
+        founding = null;
+        state = null;
+        enter(Stage.OPENING);
+    }
+
+    private void enter(Stage next) {
+        stage = next;
+        ticksInStage = 0;
+        leaderlessTicks = 0;
+        listener.replaced();
+        listener.moved();
+    }
+
+    private void adopt(byte[] bytes) {
+        state = ClusterState.read(bytes);
+        founding = null;
+        listener.replaced();
+        listener.moved();
+    }
+
+    private final class SeatListener implements Consensus.Listener {
+        @Override
+        public void opened(Seat opened, Saved found) {
+            seat = opened;
+            saved = found;
+            enter(Stage.FREE);
+            advance();
+        }
+
+        @Override
+        public void changed(Standing now) {
+            if (failed) {
+                return;
+            }
+            if (now.leads() != standing.leads()) {
+                log.info(now.leads() ? "This controller leads" : "This controller no longer leads");
+            }
+            standing = now;
+            if (stage == Stage.JOINING && now.admitted()) {
+                log.info("This controller has caught up");
+                enter(Stage.VOTING);
+            }
+            proposeStart();
+            listener.moved();
+        }
+
+        @Override
+        public void applied(byte[] bytes) {
+            LogEntry entry = LogEntry.read(bytes);
+            if (state == null && entry instanceof LogEntry.Start start && !failed) {
+                adopt(start.state());
+            } else if (state != null && entry instanceof LogEntry.Batch batch) {
+                Applied change = state.apply(batch.commands());
+                if (stage == Stage.VOTING) {
+                    listener.applied(state, change);
+                }
+            }
+        }
+
+        @Override
+        public byte[] snapshot() {
+            return state == null ? new byte[0] : Codec.bytes(state);
+        }
+
+        @Override
+        public void restored(byte[] snapshot) {
+            if (snapshot.length > 0 && !failed) {
+                adopt(snapshot);
+            }
+        }
+
+        @Override
+        public void failed(String reason) {
+            log.warn("This controller's log has failed, so it will start a new one: {}", reason);
+            failed = true;
+            leaveSeat();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.weft.controller.ratis;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.controller.quorum.Consensus;
+import dev.weft.loop.Loop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Consensus} on Ratis. Whatever blocks runs on one thread of its own, in order; nothing blocks the loop. */
+public final class RatisConsensus implements Consensus, AutoCloseable {
+    private static final long CLOSE_WAIT_SECONDS = 5;
+
+    private final Loop loop;
+    private final ClusterConfig config;
+    private final int index;
+    private final SeatFolders folders;
+    private final SecureRandom random = new SecureRandom();
+    private final ExecutorService worker = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("weft-log").daemon().factory());
+    private final ScheduledExecutorService lookout = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("weft-lookout").daemon().factory());
+
+    private volatile @Nullable RatisSeat seat;
+
+    /** The folder is named for the cluster and the index, so that nobody else's state is ever read or deleted. */
+    public RatisConsensus(Loop loop, ClusterConfig config, int index, Path dataDir) {
+        this.loop = loop;
+        this.config = config;
+        this.index = index;
+        folders = new SeatFolders(dataDir.resolve("controller-" + index + "-of-" + config.id()));
+        var _ = lookout.scheduleWithFixedDelay(
+                () -> withSeat(Runnable::run, RatisSeat::look), 0, RatisSeat.LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void open(Listener listener) {
+        giveUpSeat();
+        seat = new RatisSeat(loop, listener, config, lookout);
+        withSeat(worker, fresh -> {
+            Saved saved = folders.keepNewest();
+            long id = random.nextLong();
+            Seat opened = fresh.open(index, id, folders.folder(id));
+            fresh.tell(to -> to.opened(opened, saved));
+        });
+    }
+
+    @Override
+    public void start(Group group, List<Seat> voters) {
+        withSeat(worker, open -> open.start(group, voters));
+    }
+
+    @Override
+    public void setVoters(List<Seat> voters) {
+        withSeat(Runnable::run, open -> open.setVoters(voters));
+    }
+
+    @Override
+    public void propose(byte[] entry) {
+        withSeat(Runnable::run, open -> open.propose(entry));
+    }
+
+    /** Call this after the loop has stopped. */
+    @Override
+    public void close() {
+        giveUpSeat();
+        worker.shutdown();
+        try {
+            worker.awaitTermination(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        lookout.shutdownNow();
+    }
+
+    private void giveUpSeat() {
+        withSeat(Runnable::run, RatisSeat::abandon);
+        withSeat(worker, RatisSeat::close);
+    }
+
+    private void withSeat(Executor where, Action action) {
+        RatisSeat present = seat;
+        if (present != null) {
+            where.execute(() -> {
+                try {
+                    action.run(present);
+                } catch (IOException | RuntimeException e) {
+                    present.fail(e);
+                }
+            });
+        }
+    }
+
+    private interface Action {
+        void run(RatisSeat seat) throws IOException;
+    }
+}

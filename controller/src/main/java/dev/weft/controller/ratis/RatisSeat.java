@@ -1,0 +1,270 @@
+package dev.weft.controller.ratis;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.controller.quorum.Consensus;
+import dev.weft.controller.quorum.Consensus.Group;
+import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.Standing;
+import dev.weft.loop.Loop;
+import dev.weft.model.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One Ratis server, with an empty folder, an identity and a port of its own, from its start until it is given up. */
+final class RatisSeat {
+    static final int LOOK_MILLIS = 50;
+
+    private static final Logger log = LoggerFactory.getLogger(RatisSeat.class);
+    private static final int LEAST_PATIENCE_LOOKS = 750 / LOOK_MILLIS;
+    private static final int MOST_PATIENCE_LOOKS = 12_000 / LOOK_MILLIS;
+    private static final long STEP_DOWN_MILLIS = 1_000;
+
+    private final Loop loop;
+    private final Consensus.Listener listener;
+    private final ClusterConfig config;
+    private final Executor lookout;
+    private final LogReader reader = new LogReader(this);
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong calls = new AtomicLong();
+    private final AtomicBoolean changingVoters = new AtomicBoolean();
+
+    /** Looks since the oldest proposal that no commit has followed, or 0 if there is none. */
+    private final AtomicInteger uncommittedLooks = new AtomicInteger();
+
+    /** Looks since the loop last ran a task of this seat's lookout. */
+    private final AtomicInteger loopLooks = new AtomicInteger();
+
+    private volatile @Nullable RaftServer server;
+    private volatile RaftServer.@Nullable Division division;
+    private volatile boolean abandoned;
+
+    // Only the lookout's thread uses these two.
+    private Standing told = Standing.NONE;
+    private int patienceLooks = LEAST_PATIENCE_LOOKS;
+
+    RatisSeat(Loop loop, Consensus.Listener listener, ClusterConfig config, Executor lookout) {
+        this.loop = loop;
+        this.listener = listener;
+        this.config = config;
+        this.lookout = lookout;
+    }
+
+    /** Blocks. */
+    Seat open(int index, long id, Path folder) throws IOException {
+        RaftServer started = RaftServer.newBuilder()
+                .setServerId(peerId(index, id))
+                .setProperties(
+                        RatisSettings.properties(config.controllers().get(index).host(), folder))
+                .setParameters(RatisSettings.security(config.credentials()))
+                .setStateMachine(reader)
+                .build();
+        server = started;
+        started.start();
+        return new Seat(index, id, started.getServerRpc().getInetSocketAddress().getPort());
+    }
+
+    /** Blocks. */
+    void start(Group group, List<Seat> voters) throws IOException {
+        RaftServer open = Objects.requireNonNull(server);
+        RaftGroupId id = SeatFolders.groupId(group);
+        RaftClientReply reply = open.groupManagement(GroupManagementRequest.newAdd(
+                client, open.getId(), calls.incrementAndGet(), RaftGroup.valueOf(id, peers(voters)), true));
+        if (!reply.isSuccess()) {
+            throw reply.getException();
+        }
+        division = open.getDivision(id);
+    }
+
+    /** The listener hears nothing more. The caller holds the loop lock, or the loop has stopped. */
+    void abandon() {
+        abandoned = true;
+    }
+
+    /** Blocks. */
+    void close() throws IOException {
+        RaftServer open = server;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    void propose(byte[] entry) {
+        uncommittedLooks.compareAndSet(0, 1);
+        var _ = call((to, group) -> to.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(to.getId())
+                .setGroupId(group)
+                .setCallId(calls.incrementAndGet())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build()));
+    }
+
+    void setVoters(List<Seat> voters) {
+        if (changingVoters.compareAndSet(false, true)) {
+            var _ = call((to, group) -> to.setConfigurationAsync(new SetConfigurationRequest(
+                            client, to.getId(), group, calls.incrementAndGet(), peers(voters))))
+                    .thenRun(() -> changingVoters.set(false));
+        }
+    }
+
+    void applied(byte[] entry) {
+        uncommittedLooks.set(0);
+        tell(to -> to.applied(entry));
+    }
+
+    void tell(Consumer<Consensus.Listener> event) {
+        loop.execute(() -> {
+            if (!abandoned) {
+                event.accept(listener);
+            }
+        });
+    }
+
+    void fail(Throwable cause) {
+        tell(to -> {
+            abandon();
+            to.failed(cause.toString());
+        });
+    }
+
+    void lookSoon() {
+        lookout.execute(this::tellStanding);
+    }
+
+    /**
+     * Runs every {@link #LOOK_MILLIS}. Ratis keeps a leader whose own disk has stalled, though it can commit nothing,
+     * and knows nothing of a stalled loop; so such a leader is made to step down.
+     */
+    void look() {
+        tellStanding();
+        if (!told.leads()) {
+            uncommittedLooks.set(0);
+            loopLooks.set(0);
+            return;
+        }
+        if (loopLooks.getAndIncrement() == 0) {
+            loop.execute(() -> loopLooks.set(0));
+        }
+        int waited = Math.max(loopLooks.get(), uncommittedLooks.updateAndGet(looks -> looks == 0 ? 0 : looks + 1));
+        if (waited > patienceLooks) {
+            // If every disk is slow, leaders must not take turns for ever.
+            patienceLooks = Math.min(2 * patienceLooks, MOST_PATIENCE_LOOKS);
+            uncommittedLooks.set(0);
+            loopLooks.set(0);
+            var _ = call((to, group) -> to.transferLeadershipAsync(new TransferLeadershipRequest(
+                    client, to.getId(), group, calls.incrementAndGet(), null, STEP_DOWN_MILLIS)));
+            tell(to -> log.warn("Stepped down as leader: this controller's disk or loop was stalled"));
+        } else if (waited <= 1 && patienceLooks > LEAST_PATIENCE_LOOKS) {
+            patienceLooks--;
+        }
+    }
+
+    private void tellStanding() {
+        RaftServer.Division member = division;
+        if (member == null) {
+            return;
+        }
+        if (LifeCycle.States.CLOSING_OR_CLOSED_OR_EXCEPTION.contains(
+                member.getInfo().getLifeCycleState())) {
+            fail(new IOException("Ratis has shut it down"));
+            return;
+        }
+        RaftConfiguration configuration = member.getRaftConf();
+        boolean admitted = told.admitted()
+                || (configuration.getCurrentPeers().stream()
+                                .anyMatch(peer -> peer.getId().equals(member.getId()))
+                        && reader.getLastAppliedTermIndex().getIndex() >= configuration.getLogEntryIndex());
+        Standing now = new Standing(
+                member.getInfo().isLeaderReady(),
+                admitted,
+                seats(configuration.getCurrentPeers()),
+                seats(configuration.getPreviousPeers()));
+        if (!now.equals(told)) {
+            told = now;
+            tell(to -> to.changed(now));
+        }
+    }
+
+    /** Never fails: every caller asks again for what it does not see happen. */
+    private CompletableFuture<?> call(Call call) {
+        RaftServer.Division member = division;
+        CompletableFuture<RaftClientReply> reply;
+        try {
+            reply = member == null
+                    ? CompletableFuture.failedFuture(new IOException("in no group"))
+                    : call.start(member.getRaftServer(), member.getMemberId().getGroupId());
+        } catch (IOException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        return reply.handle((answer, failure) -> {
+            if (failure != null || !answer.isSuccess()) {
+                log.debug("Ratis turned down a request: {}", failure != null ? failure : answer);
+            }
+            return true;
+        });
+    }
+
+    private static RaftPeerId peerId(int index, long id) {
+        return RaftPeerId.valueOf(index + "-" + HexFormat.of().toHexDigits(id));
+    }
+
+    private List<RaftPeer> peers(List<Seat> seats) {
+        return seats.stream()
+                .map(seat -> RaftPeer.newBuilder()
+                        .setId(peerId(seat.index(), seat.id()))
+                        .setAddress(new Address(
+                                        config.controllers().get(seat.index()).host(), seat.port())
+                                .toString())
+                        .build())
+                .toList();
+    }
+
+    private static List<Seat> seats(Collection<RaftPeer> peers) {
+        return peers.stream()
+                .map(RatisSeat::seat)
+                .sorted(Comparator.comparingInt(Seat::index))
+                .toList();
+    }
+
+    private static Seat seat(RaftPeer peer) {
+        String[] id = peer.getId().toString().split("-", -1);
+        return new Seat(
+                Integer.parseInt(id[0]),
+                HexFormat.fromHexDigitsToLong(id[1]),
+                Address.parse(peer.getAddress()).port());
+    }
+
+    private interface Call {
+        CompletableFuture<RaftClientReply> start(RaftServer server, RaftGroupId group) throws IOException;
+    }
+}

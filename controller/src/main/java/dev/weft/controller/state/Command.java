@@ -1,0 +1,119 @@
+package dev.weft.controller.state;
+
+import dev.weft.membership.Codec;
+import dev.weft.membership.ToController;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/** A change to the state. One that is late or repeated must be harmless, so each is checked again when applied. */
+public sealed interface Command extends Writable {
+    static Command read(In in) {
+        int tag = in.u8();
+        return switch (tag) {
+            case 1 -> new Admit(ToController.Join.read(in));
+            case 2 -> new Evict(in.varint(), in.string(), in.bool(), Codec.numbers(in));
+            case 3 -> new Depart(in.varint());
+            case 4 -> new Condemn(ThreadId.read(in), in.string());
+            case 5 -> new SetStuck(in.varint(), ToController.Report.read(in));
+            case 6 -> new Stabilize(in.varint());
+            case 7 -> new Place(in.varint(), in.varint(), Codec.list(in, In::bytes));
+            case 8 -> new Drain(in.string(), in.bool());
+            case 9 -> new AcceptDataLoss(in.varint());
+            case 10 -> new Receipt(in.i64(), read(in));
+            default -> throw new IllegalArgumentException("malformed input: command type " + tag);
+        };
+    }
+
+    record Admit(ToController.Join join) implements Command {
+        @Override
+        public void write(Out out) {
+            join.writeFields(out.u8(1));
+        }
+    }
+
+    /**
+     * Ends an incarnation and raises the fence.
+     *
+     * @param stopped whether it is known to run no more, so that its lease need not be waited out
+     * @param accusers whom it must reach before it joins again
+     */
+    record Evict(long incarnation, String reason, boolean stopped, List<Long> accusers) implements Command {
+        /** For a member that may still run. */
+        public Evict(long incarnation, String reason) {
+            this(incarnation, reason, false, List.of());
+        }
+
+        public static Evict stopped(long incarnation, String reason) {
+            return new Evict(incarnation, reason, true, List.of());
+        }
+
+        @Override
+        public void write(Out out) {
+            Codec.numbers(out.u8(2).varint(incarnation).string(reason).bool(stopped), accusers);
+        }
+    }
+
+    /** A client with no thread abroad exits: nothing dies, so there is no fence. */
+    record Depart(long incarnation) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(3).varint(incarnation);
+        }
+    }
+
+    record Condemn(ThreadId thread, String reason) implements Command {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(4));
+            out.string(reason);
+        }
+    }
+
+    record SetStuck(long incarnation, ToController.Report report) implements Command {
+        @Override
+        public void write(Out out) {
+            report.writeFields(out.u8(5).varint(incarnation));
+        }
+    }
+
+    /** Takes effect only if that epoch is still the newest fence. */
+    record Stabilize(long epoch) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(6).varint(epoch);
+        }
+    }
+
+    record Place(long incarnation, long before, List<byte[]> reports) implements Command {
+        @Override
+        public void write(Out out) {
+            Codec.list(out.u8(7).varint(incarnation).varint(before), reports, (report, to) -> to.bytes(report));
+        }
+    }
+
+    record Drain(String node, boolean on) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(8).string(node).bool(on);
+        }
+    }
+
+    /** Takes effect only if there has been no fence since, so that a late copy cannot salvage a later failure. */
+    record AcceptDataLoss(long fenceEpoch) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(9).varint(fenceEpoch);
+        }
+    }
+
+    /** A command whose result somebody waits for. */
+    record Receipt(long id, Command command) implements Command {
+        @Override
+        public void write(Out out) {
+            command.write(out.u8(10).i64(id));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.weft.controller.state;
+
+import dev.weft.membership.Codec;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/** One entry of the replicated log. An era's log starts with a {@link Start}. */
+public sealed interface LogEntry extends Writable {
+    /** Of log entries and of {@link ClusterState#write}. */
+    int FORMAT = 1;
+
+    static LogEntry read(byte[] bytes) {
+        In in = new In(bytes);
+        checkFormat(in);
+        return in.bool() ? new Start(in.bytes()) : new Batch(Codec.list(in, Command::read));
+    }
+
+    static void checkFormat(In in) {
+        int format = in.u8();
+        if (format != FORMAT) {
+            throw new IllegalArgumentException("the controllers' state has format " + format + ", but this Weft reads "
+                    + FORMAT + ": run the release that wrote it");
+        }
+    }
+
+    /** The state that the era begins with. Only the first counts. */
+    record Start(byte[] state) implements LogEntry {
+        @Override
+        public void write(Out out) {
+            out.u8(FORMAT).bool(true).bytes(state);
+        }
+    }
+
+    /** Commands that are published as one epoch. */
+    record Batch(List<Command> commands) implements LogEntry {
+        @Override
+        public void write(Out out) {
+            Codec.list(out.u8(FORMAT).bool(false), commands);
+        }
+    }
+}

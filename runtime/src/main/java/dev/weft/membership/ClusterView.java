@@ -1,0 +1,207 @@
+package dev.weft.membership;
+
+import dev.weft.membership.ViewDelta.Condemned;
+import dev.weft.membership.ViewDelta.StuckOn;
+import dev.weft.model.ThreadId;
+import dev.weft.placement.Layout;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view that controllers publish and members hold. Both make it by applying the same deltas, and a whole view is
+ * sent as the delta from {@link #EMPTY}. Successive views share every part that did not change.
+ */
+public final class ClusterView implements View, Writable {
+    public static final ClusterView EMPTY = new ClusterView();
+
+    private static final int DEPARTURES_KEPT = 256;
+
+    private final long epoch;
+    private final long fenceEpoch;
+    private final long stableEpoch;
+    private final Roster roster;
+    private final List<Departure> departures;
+    private final List<Condemned> condemned;
+    private final Map<ThreadId, String> condemnedReasons;
+    private final List<StuckOn> stuckOn;
+    private final List<Stuck> stuck;
+    private final Layout shards;
+
+    private ClusterView() {
+        epoch = 0;
+        fenceEpoch = 0;
+        stableEpoch = 0;
+        roster = new Roster(new long[0], new Peer[0]);
+        departures = List.of();
+        condemned = List.of();
+        condemnedReasons = Map.of();
+        stuckOn = List.of();
+        stuck = List.of();
+        shards = Layout.EMPTY;
+    }
+
+    private ClusterView(ClusterView base, ViewDelta delta) {
+        epoch = delta.to();
+        fenceEpoch = delta.fenceEpoch();
+        stableEpoch = delta.stableEpoch();
+        roster = base.roster.apply(delta);
+        departures = delta.evicted().isEmpty()
+                ? base.departures
+                : Stream.concat(base.departures.stream(), delta.evicted().stream())
+                        .skip(Math.max(
+                                0, base.departures.size() + delta.evicted().size() - DEPARTURES_KEPT))
+                        .toList();
+        condemned = Stream.concat(base.condemned.stream(), delta.condemned().stream())
+                .filter(thread -> thread.epoch() > delta.stableEpoch())
+                .toList();
+        Map<ThreadId, String> reasons = new LinkedHashMap<>();
+        condemned.forEach(thread -> reasons.put(thread.thread(), thread.reason()));
+        condemnedReasons = Collections.unmodifiableMap(reasons);
+        Map<Long, StuckOn> byMember = new TreeMap<>();
+        Stream.concat(base.stuckOn.stream(), delta.stuck().stream()).forEach(on -> byMember.put(on.member(), on));
+        Roster live = roster;
+        stuckOn = byMember.values().stream()
+                .filter(on -> !on.threads().isEmpty() && live.find(on.member()) != null)
+                .toList();
+        stuck = stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
+        shards = base.shards.updated(new In(delta.shards()));
+    }
+
+    public static ClusterView read(In in) {
+        return EMPTY.apply(ViewDelta.read(in));
+    }
+
+    @Override
+    public void write(Out out) {
+        byte[] layout = Codec.bytes(to -> shards.writeSince(0, to));
+        new ViewDelta(
+                        0,
+                        epoch,
+                        fenceEpoch,
+                        stableEpoch,
+                        List.of(roster.peers),
+                        List.of(),
+                        departures,
+                        condemned,
+                        stuckOn,
+                        layout)
+                .write(out);
+    }
+
+    public ClusterView apply(ViewDelta delta) {
+        if (delta.from() != epoch) {
+            throw new IllegalArgumentException("a delta from epoch " + delta.from() + " does not fit epoch " + epoch);
+        }
+        return new ClusterView(this, delta);
+    }
+
+    @Override
+    public long epoch() {
+        return epoch;
+    }
+
+    @Override
+    public long fenceEpoch() {
+        return fenceEpoch;
+    }
+
+    @Override
+    public long stableEpoch() {
+        return stableEpoch;
+    }
+
+    /** In rising order of incarnation. */
+    @Override
+    public Collection<Member> members() {
+        return Collections.unmodifiableList(Arrays.asList(roster.peers));
+    }
+
+    @Override
+    public @Nullable Peer member(long incarnation) {
+        return roster.find(incarnation);
+    }
+
+    @Override
+    public String describeGone(long incarnation) {
+        for (Departure departure : departures) {
+            if (departure.incarnation() == incarnation) {
+                return departure.toString();
+            }
+        }
+        return "member " + incarnation + " is no longer in the cluster";
+    }
+
+    /** The most recent evictions, oldest first. */
+    public List<Departure> departures() {
+        return departures;
+    }
+
+    @Override
+    public Map<ThreadId, String> condemned() {
+        return condemnedReasons;
+    }
+
+    @Override
+    public List<Stuck> stuck() {
+        return stuck;
+    }
+
+    public List<Stuck> stuckOn(long member) {
+        for (StuckOn on : stuckOn) {
+            if (on.member() == member) {
+                return on.threads();
+            }
+        }
+        return List.of();
+    }
+
+    @Override
+    public Layout shards() {
+        return shards;
+    }
+
+    /** Sorted by incarnation. The numbers are apart from the peers so that a search touches little memory. */
+    private record Roster(long[] incarnations, Peer[] peers) {
+        @Nullable
+        Peer find(long incarnation) {
+            int at = Arrays.binarySearch(incarnations, incarnation);
+            return at < 0 ? null : peers[at];
+        }
+
+        Roster apply(ViewDelta delta) {
+            LongSet gone = new LongOpenHashSet(delta.left());
+            delta.evicted().forEach(departure -> gone.add(departure.incarnation()));
+            if (gone.isEmpty() && delta.joined().isEmpty()) {
+                return this;
+            }
+            long[] numbers =
+                    Arrays.copyOf(incarnations, peers.length + delta.joined().size());
+            Peer[] all = Arrays.copyOf(peers, numbers.length);
+            int size = peers.length;
+            for (Peer peer : delta.joined()) {
+                numbers[size] = peer.incarnation();
+                all[size++] = peer;
+            }
+            size = 0;
+            for (int i = 0; i < numbers.length; i++) {
+                if (!gone.contains(numbers[i])) {
+                    numbers[size] = numbers[i];
+                    all[size++] = all[i];
+                }
+            }
+            return new Roster(Arrays.copyOf(numbers, size), Arrays.copyOf(all, size));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.weft.membership;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/** What a controller sends to members and tools. */
+public sealed interface FromController extends Writable {
+    static FromController read(In in) {
+        int tag = Codec.tag(in);
+        return switch (tag) {
+            case 1 -> new Welcome(in.varint());
+            case 2 -> new Wait(in.string(), Codec.list(in, Peer::read));
+            case 3 -> new Refuse(in.string());
+            case 4 -> new Grant(in.varint(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool());
+            case 5 -> new Evicted(in.string());
+            case 6 -> new Whole(in.bytes());
+            case 7 -> new Changes(Codec.list(in, In::bytes));
+            case 8 -> new Probe(ProcessId.read(in));
+            case 9 -> new Answer(in.bytes());
+            default -> throw new IllegalArgumentException("malformed input: message type " + tag);
+        };
+    }
+
+    record Welcome(long incarnation) implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 1).varint(incarnation);
+        }
+    }
+
+    /** Not yet: ask again. A joiner must first connect to each of the accusers. */
+    record Wait(String reason, List<Peer> accusers) implements FromController {
+        public Wait(String reason) {
+            this(reason, List.of());
+        }
+
+        @Override
+        public void write(Out out) {
+            Codec.list(Codec.tag(out, 2).string(reason), accusers);
+        }
+    }
+
+    /** Asking again will not help. */
+    record Refuse(String reason) implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 3).string(reason);
+        }
+    }
+
+    /**
+     * One controller's share of a lease. It may be used once the member has applied the epoch.
+     *
+     * @param placed how many of the member's reports the shard map has applied
+     * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
+     */
+    record Grant(long sentAt, long tick, long epoch, long placed, boolean leads, boolean counted)
+            implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 4)
+                    .varint(sentAt)
+                    .varint(tick)
+                    .varint(epoch)
+                    .varint(placed)
+                    .bool(leads)
+                    .bool(counted);
+        }
+    }
+
+    record Evicted(String reason) implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 5).string(reason);
+        }
+    }
+
+    /** An encoded {@link ClusterView}. */
+    record Whole(byte[] view) implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 6).bytes(view);
+        }
+    }
+
+    /** Encoded {@link ViewDelta}s, each starting where the one before ends. */
+    record Changes(List<byte[]> deltas) implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.list(Codec.tag(out, 7), deltas, (delta, to) -> to.bytes(delta));
+        }
+    }
+
+    /** Asks whether a process on the member's own host is gone. */
+    record Probe(ProcessId process) implements FromController {
+        @Override
+        public void write(Out out) {
+            process.write(Codec.tag(out, 8));
+        }
+    }
+
+    /** A tool's request has been carried out. */
+    record Answer(byte[] body) implements FromController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 9).bytes(body);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.weft.membership;
+
+import dev.weft.loop.Loop;
+import dev.weft.membership.ToController.Condemn;
+import dev.weft.membership.ToController.Place;
+import dev.weft.membership.ToController.Report;
+import dev.weft.model.ThreadId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * What one incarnation has asked of the controllers and not yet seen take effect. Each request is sent at once, and
+ * again at ticks until the replicated state shows it, so none depends on one controller's memory.
+ */
+final class Outbox {
+    private static final int REPORTS_PER_MESSAGE = 4_096;
+
+    private final Loop loop;
+    private final Consumer<ToController> sender;
+
+    private Report report = new Report(0, 0, List.of());
+    private final Map<ThreadId, String> condemning = new LinkedHashMap<>();
+
+    /** The shard map's reports from number {@code placed} on. Those below {@code placesSent} have gone out. */
+    private final List<byte[]> places = new ArrayList<>();
+
+    private long placed;
+    private long placesSent;
+
+    /** What had been sent one and two ticks ago. A grant's count can lag by a whole tick. */
+    private long sentByLastTick;
+
+    private long sentByTickBefore;
+
+    /** The complaints and suspicions sent since the last tick. */
+    private final Set<ToController> saidThisTick = new HashSet<>();
+
+    Outbox(Loop loop, Consumer<ToController> sender) {
+        this.loop = loop;
+        this.sender = sender;
+    }
+
+    void report(long epoch, List<View.Stuck> stuck) {
+        if (epoch > report.epoch() || !stuck.equals(report.stuck())) {
+            report = new Report(report.serial() + 1, Math.max(epoch, report.epoch()), List.copyOf(stuck));
+            sender.accept(report);
+        }
+    }
+
+    void condemn(ThreadId thread, String reason) {
+        if (condemning.putIfAbsent(thread, reason) == null) {
+            sender.accept(new Condemn(thread, reason));
+        }
+    }
+
+    void place(byte[] bytes) {
+        if (placesSent == placed + places.size()) {
+            loop.atBatchEnd(this::sendPlaces);
+        }
+        places.add(bytes);
+    }
+
+    /** For a message that its caller repeats anyway. */
+    void sayOncePerTick(ToController message) {
+        if (saidThisTick.add(message)) {
+            sender.accept(message);
+        }
+    }
+
+    void placed(long count) {
+        if (count > placed) {
+            places.subList(0, (int) (count - placed)).clear();
+            placed = count;
+            placesSent = Math.max(placesSent, placed);
+        }
+    }
+
+    void viewChanged(ClusterView view) {
+        condemning.keySet().removeIf(view.condemned()::containsKey);
+    }
+
+    void tick(ClusterView view, long self) {
+        saidThisTick.clear();
+        if (placed < sentByTickBefore) {
+            placesSent = placed;
+            sentByLastTick = 0;
+            sendPlaces();
+        }
+        sentByTickBefore = sentByLastTick;
+        sentByLastTick = placesSent;
+        repeat(view, self);
+    }
+
+    /** Repeats all that is small. A new leader has heard none of it. */
+    void repeat(ClusterView view, long self) {
+        if (report.epoch() > view.stableEpoch() || !report.stuck().equals(view.stuckOn(self))) {
+            sender.accept(report);
+        }
+        condemning.forEach((thread, reason) -> sender.accept(new Condemn(thread, reason)));
+    }
+
+    private void sendPlaces() {
+        while (placesSent < placed + places.size()) {
+            int from = (int) (placesSent - placed);
+            int to = Math.min(places.size(), from + REPORTS_PER_MESSAGE);
+            sender.accept(new Place(placesSent, places.subList(from, to)));
+            placesSent = placed + to;
+        }
+    }
+}

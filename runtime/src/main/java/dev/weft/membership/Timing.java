@@ -1,0 +1,24 @@
+package dev.weft.membership;
+
+/**
+ * The times that members and controllers must agree on, in nanoseconds.
+ *
+ * <p>Safety needs only {@code LEASE < LEASE_WAIT} as measured by any two clocks, so their rates may differ by 10%.
+ */
+public final class Timing {
+    public static final long MILLI = 1_000_000;
+
+    /** How often a member asks every controller for a renewal, and repeats whatever is unanswered. */
+    public static final long RENEW = 250 * MILLI;
+
+    /** A lease runs this long from the send of a request that a majority granted. */
+    public static final long LEASE = 2_500 * MILLI;
+
+    /** After this long since its last grant, a controller knows that the lease is over. */
+    public static final long LEASE_WAIT = 2_750 * MILLI;
+
+    /** A member gives up its incarnation this long after the send of its last granted request. */
+    public static final long EXPEL = 4_000 * MILLI;
+
+    private Timing() {}
+}

@@ -1,0 +1,170 @@
+package dev.weft.membership;
+
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/**
+ * What members and tools send to a controller. A {@link Renew} ties its connection to an incarnation, and the messages
+ * that follow speak for that incarnation.
+ */
+public sealed interface ToController extends Writable {
+    /** Reads the rest of a frame whose tag has been read. */
+    static ToController read(int tag, In in) {
+        return switch (tag) {
+            case 1 -> Join.read(in);
+            case 2 -> new Renew(in.varint(), in.i64(), in.varint(), in.varint(), in.varint());
+            case 3 -> new Fetch(in.varint(), in.varint());
+            case 4 -> Report.read(in);
+            case 5 -> new Complain(in.varint());
+            case 6 -> new Suspect(in.varint());
+            case 7 -> new Gone(ProcessId.read(in));
+            case 8 -> new Condemn(ThreadId.read(in), in.string());
+            case 9 -> new Place(in.varint(), Codec.list(in, In::bytes));
+            case 10 -> new Leave(in.bool());
+            case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
+            default -> throw new IllegalArgumentException("malformed input: message type " + tag);
+        };
+    }
+
+    /**
+     * Asks for an incarnation.
+     *
+     * @param floor the highest epoch that the process or its disk has seen
+     * @param reached the accusers of its last incarnation that it has since connected to
+     */
+    record Join(Ticket ticket, Profile profile, long floor, byte[] joinBytes, List<Long> reached)
+            implements ToController {
+        public static Join read(In in) {
+            return new Join(Ticket.read(in), Profile.read(in), in.varint(), in.bytes(), Codec.numbers(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            writeFields(Codec.tag(out, 1));
+        }
+
+        public void writeFields(Out out) {
+            ticket.write(out);
+            profile.write(out);
+            Codec.numbers(out.varint(floor).bytes(joinBytes), reached);
+        }
+    }
+
+    /**
+     * Asks for a grant.
+     *
+     * @param sentAt by the member's clock; the grant echoes it
+     * @param grantTick from the last grant on this connection, or 0: proves that the member hears as well as speaks
+     * @param epoch of the member's view
+     */
+    record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 2)
+                    .varint(incarnation)
+                    .i64(session)
+                    .varint(sentAt)
+                    .varint(grantTick)
+                    .varint(epoch);
+        }
+    }
+
+    /** Asks for the changes since {@code have} (0: the whole view), now and until {@code want} has been sent. */
+    record Fetch(long have, long want) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 3).varint(have).varint(want);
+        }
+    }
+
+    /** See {@link Membership#report}. Of two reports, the one with the higher serial is the later. */
+    record Report(long serial, long epoch, List<View.Stuck> stuck) implements ToController {
+        public static Report read(In in) {
+            return new Report(in.varint(), in.varint(), Codec.stuck(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            writeFields(Codec.tag(out, 4));
+        }
+
+        public void writeFields(Out out) {
+            Codec.stuck(out.varint(serial).varint(epoch), stuck);
+        }
+    }
+
+    record Complain(long peer) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 5).varint(peer);
+        }
+    }
+
+    record Suspect(long peer) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 6).varint(peer);
+        }
+    }
+
+    /** Answers {@link FromController.Probe}. There is no answer for a process that may still run. */
+    record Gone(ProcessId process) implements ToController {
+        @Override
+        public void write(Out out) {
+            process.write(Codec.tag(out, 7));
+        }
+    }
+
+    record Condemn(ThreadId thread, String reason) implements ToController {
+        @Override
+        public void write(Out out) {
+            thread.write(Codec.tag(out, 8));
+            out.string(reason);
+        }
+    }
+
+    /** Reports for the shard map. {@code before} counts those that this incarnation made ahead of the first. */
+    record Place(long before, List<byte[]> reports) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.list(Codec.tag(out, 9).varint(before), reports, (report, to) -> to.bytes(report));
+        }
+    }
+
+    /** A clean exit. The member has stopped using its lease. */
+    record Leave(boolean threadsAbroad) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 10).bool(threadsAbroad);
+        }
+    }
+
+    /** A tool's request, one to a connection. The subject is a node's name, an incarnation or a thread's ID. */
+    record Ask(Verb verb, String subject, String reason) implements ToController {
+        /** The order is part of the wire format. */
+        public enum Verb {
+            STATUS,
+            VIEW,
+            DRAIN,
+            UNDRAIN,
+            EVICT,
+            ACCEPT_DATA_LOSS,
+            CONDEMN;
+
+            static Verb of(int ordinal) {
+                if (ordinal >= values().length) {
+                    throw new IllegalArgumentException("malformed input: request type " + ordinal);
+                }
+                return values()[ordinal];
+            }
+        }
+
+        @Override
+        public void write(Out out) {
+            Codec.tag(out, 11).u8(verb.ordinal()).string(subject).string(reason);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.weft.membership;
+
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/**
+ * The step from one published epoch to the next. Every controller publishes the same steps.
+ *
+ * @param joined in rising order of incarnation, all above {@code from}
+ * @param left members that went without a fence; it may name some of {@code joined}, as may {@code evicted}
+ * @param stuck replaces the list of each member that it names
+ * @param shards what {@code Layout.writeSince(from)} wrote
+ */
+public record ViewDelta(
+        long from,
+        long to,
+        long fenceEpoch,
+        long stableEpoch,
+        List<Peer> joined,
+        List<Long> left,
+        List<Departure> evicted,
+        List<Condemned> condemned,
+        List<StuckOn> stuck,
+        byte[] shards)
+        implements Writable {
+    public static ViewDelta read(In in) {
+        return new ViewDelta(
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                Codec.list(in, Peer::read),
+                Codec.numbers(in),
+                Codec.list(in, Departure::read),
+                Codec.list(in, Condemned::read),
+                Codec.list(in, StuckOn::read),
+                in.bytes());
+    }
+
+    @Override
+    public void write(Out out) {
+        out.varint(from).varint(to).varint(fenceEpoch).varint(stableEpoch);
+        Codec.list(out, joined);
+        Codec.numbers(out, left);
+        Codec.list(out, evicted);
+        Codec.list(out, condemned);
+        Codec.list(out, stuck);
+        out.bytes(shards);
+    }
+
+    /** A thread declared dead by request. It stays in the view until an epoch at or after this one is stable. */
+    public record Condemned(ThreadId thread, String reason, long epoch) implements Writable {
+        static Condemned read(In in) {
+            return new Condemned(ThreadId.read(in), in.string(), in.varint());
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out);
+            out.string(reason).varint(epoch);
+        }
+    }
+
+    /** The threads that one member could not stop. */
+    public record StuckOn(long member, List<View.Stuck> threads) implements Writable {
+        static StuckOn read(In in) {
+            return new StuckOn(in.varint(), Codec.stuck(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            Codec.stuck(out.varint(member), threads);
+        }
+    }
+}

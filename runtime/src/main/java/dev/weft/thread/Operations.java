@@ -240,12 +240,7 @@ final class Operations {
         private static final long serialVersionUID = 1;
 
         Thrown(Throwable cause) {
-            super(cause);
-        }
-
-        @Override
-        public String toString() {
-            return "the constructor threw " + getCause();
+            super("the constructor threw " + cause, cause);
         }
     }
 }

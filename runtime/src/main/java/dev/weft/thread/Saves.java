@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * unreleased writes: then only the call's own fields go on top of the last saved state.
  */
 final class Saves {
-    private static final long ALL = -1L;
-
     private final Site site;
     private boolean congested;
 

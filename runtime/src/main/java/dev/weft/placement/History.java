@@ -32,6 +32,12 @@ public record History(long since, List<Line> lines) implements Writable {
         public boolean newerThan(Entry entry) {
             return term > entry.term() || lineup > entry.lineup() || generation > entry.generation();
         }
+
+        /** Whether a recovery under way has a number that the node may know from a forgotten one. */
+        public boolean mayClashWith(Entry entry) {
+            boolean recovering = !entry.serving() && entry.giver() == Node.NONE;
+            return recovering && (term == entry.term() || generation == entry.generation());
+        }
     }
 
     public static History read(In in) {

@@ -89,8 +89,8 @@ public final class Placer {
             if (line.newerThan(entry)) {
                 IntList voters = IntImmutableList.toList(line.voters().stream().mapToInt(this::idOf));
                 set(line.shard(), entry.reminded(line, voters));
-            } else if (line.term() == entry.term() && entry.primary() != Node.NONE && !entry.serving()) {
-                set(line.shard(), entry.brokenOff()); // the node may know this number from a forgotten term
+            } else if (line.mayClashWith(entry)) {
+                set(line.shard(), entry.brokenOff());
             }
         }
         for (int shard = 0; shard < entries.length; shard++) {
@@ -223,7 +223,8 @@ public final class Placer {
         if (!placed()) {
             return byIncarnation.size() + " of the first " + firstNodes + " nodes have joined";
         }
-        int wanted = Planner.copiesWanted(nodes);
+        long wanted = Math.min(
+                Planner.COPIES, nodes.stream().filter(node -> !node.draining()).count());
         int unserved = 0;
         int lacking = 0;
         for (Entry entry : entries) {
@@ -247,7 +248,7 @@ public final class Placer {
 
     /** Whether it is {@link #ready}, and nothing is left to move. */
     public boolean balanced() {
-        return ready() && Arrays.stream(entries).allMatch(Entry::still);
+        return !changed && ready() && Arrays.stream(entries).allMatch(Entry::still);
     }
 
     /** Whether the node is being drained and has nothing left, so that it can be stopped. */

@@ -55,7 +55,7 @@ final class Planner {
     }
 
     /** An absent node counts, as it is expected back. Draining never leaves a shard with one copy. */
-    static int copiesWanted(List<Node> nodes) {
+    private static int copiesWanted(List<Node> nodes) {
         long staying = nodes.stream().filter(node -> !node.draining()).count();
         return Math.clamp(staying, Entry.quorum(nodes.size()), COPIES);
     }

@@ -19,7 +19,7 @@ public record Report(int shard, long revision, Kind kind, int node) implements W
         WHOLE,
         /** It will never write in this term, as another voter has more. */
         BETTER_COPY,
-        /** The target's quorum has, and will have, all that is saved; or the successor has caught up. */
+        /** The target or the successor has caught up, and the target's quorum will have all that is saved. */
         MOVE_READY,
         /** The move makes no progress. */
         MOVE_STUCK,

@@ -38,8 +38,21 @@ final class Cuts {
     /** The last stamp of the term that survives, or its index 0. */
     long last(int term) {
         long start = Stamp.of(term, 0);
-        int at = -Arrays.binarySearch(lastStamps.elements(), 0, lastStamps.size(), start) - 1;
+        int at = countBefore(start);
         return at < lastStamps.size() && Stamp.term(lastStamps.getLong(at)) == term ? lastStamps.getLong(at) : start;
+    }
+
+    /** The stamp of the last write at or before that stamp of this history, or 0. It determines every value. */
+    long lastWrite(long stamp) {
+        if (Stamp.index(stamp) > 0) {
+            return stamp;
+        }
+        int before = countBefore(stamp);
+        return before == 0 ? 0 : lastStamps.getLong(before - 1);
+    }
+
+    private int countBefore(long termStart) {
+        return -Arrays.binarySearch(lastStamps.elements(), 0, lastStamps.size(), termStart) - 1;
     }
 
     byte[] toBytes() {

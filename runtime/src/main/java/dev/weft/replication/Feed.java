@@ -49,6 +49,7 @@ final class Feed {
     /** The answer to the probe. */
     private long position;
 
+    private long lastWrite;
     private boolean intact;
     private boolean hasRoom;
 
@@ -56,6 +57,9 @@ final class Feed {
 
     /** The leader's stamp when this copy had been sent everything. */
     private long syncedAt;
+
+    /** The lineup that its node has yet to store, or 0. */
+    private int lineupOwed;
 
     Feed(Site site, Replica replica, int term, int node, long incarnation) {
         this.site = site;
@@ -102,6 +106,18 @@ final class Feed {
         session = site.newSession();
         lane = peer.live();
         lane.add(Item.PROBE, replica.shard, session, term);
+        if (owesLineup()) {
+            askToStore(lineupOwed);
+        }
+    }
+
+    void askToStore(int lineup) {
+        lineupOwed = lineup;
+        peer.live().add(Item.LINEUP, replica.shard, session, lineup);
+    }
+
+    boolean owesLineup() {
+        return lineupOwed != 0;
     }
 
     void receive(Item item, long number, In body) {
@@ -111,8 +127,10 @@ final class Feed {
                 position = number;
                 intact = body.bool();
                 hasRoom = body.bool();
+                lastWrite = body.i64();
             }
             case CHUNK_TAKEN -> sendChunk();
+            case LINEUP_STORED -> lineupOwed = number >= lineupOwed ? 0 : lineupOwed;
             case NO_ROOM -> pause();
             default -> throw new IllegalArgumentException("a leader was sent " + item);
         }
@@ -131,9 +149,11 @@ final class Feed {
 
     /** Brings a probed copy up to the leader's. */
     void start() {
+        // Controllers that forgot may have given out a term again that was started but never served.
+        boolean sameValues = lastWrite == replica.cuts().lastWrite(position);
         if (!hasRoom) {
             pause();
-        } else if (replayLive(position)) {
+        } else if (sameValues && replayLive(position)) {
             lane.add(Item.SYNCED, replica.shard, session, 0);
             synced();
         } else {

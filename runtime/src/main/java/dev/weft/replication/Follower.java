@@ -22,7 +22,10 @@ final class Follower {
         this.leader = site.outbox.peer(leader);
         this.session = session;
         this.term = term;
-        Out body = new Out().bool(replica.intact).bool(!site.store.full());
+        Out body = new Out()
+                .bool(replica.intact)
+                .bool(!site.store.full())
+                .i64(replica.cuts().lastWrite(replica.stamp()));
         this.leader.live().add(Item.POSITION, replica.shard, session, replica.stamp(), body.array(), 0, body.size());
     }
 
@@ -49,12 +52,9 @@ final class Follower {
             case COPY_START -> staged = site.store.stage(replica.shard);
             case CHUNK -> {
                 Objects.requireNonNull(staged).install(body, offset, length);
-                site.diskQueue.add(site.store.appended(), () -> {
-                    if (staged != null) {
-                        answer(Item.CHUNK_TAKEN, 0);
-                    }
-                });
+                site.whenDurable(() -> answer(Item.CHUNK_TAKEN, 0));
             }
+            case LINEUP -> site.whenDurable(() -> answer(Item.LINEUP_STORED, number));
             case COPY_END -> {
                 replica.replace(Objects.requireNonNull(staged), Arrays.copyOfRange(body, offset, offset + length));
                 replica.intact = true;
@@ -91,7 +91,10 @@ final class Follower {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private void answer(Item item, long number) {
-        leader.live().add(item, replica.shard, session, number);
+        if (replica.follower == this) {
+            leader.live().add(item, replica.shard, session, number);
+        }
     }
 }

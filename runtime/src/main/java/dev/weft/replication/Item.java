@@ -23,13 +23,17 @@ enum Item {
     COPY_END,
     /** Ends a hand-over's old term. Number: its last stamp. Body: the note. */
     NOTE,
+    /** The voters have changed. Number: the new lineup. */
+    LINEUP,
 
-    /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, and whether it has room. */
+    /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, whether it has room, and its last write. */
     POSITION,
     /** Number: the stamp up to which the copy is on disk. */
     ACK,
     /** A chunk is on disk. */
     CHUNK_TAKEN,
+    /** The node has that lineup on disk. */
+    LINEUP_STORED,
     /** The copy has ended the session, as too much awaits its disk. */
     NO_ROOM;
 

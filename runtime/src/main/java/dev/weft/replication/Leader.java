@@ -65,6 +65,7 @@ final class Leader {
     private long moveFloor = NOT_YET;
 
     private long moveProgressNanos;
+    private int ownLineupsOwed;
 
     /** Any report that counts raises the revision, so a second for the same one could only be ignored. */
     private boolean reported;
@@ -102,6 +103,7 @@ final class Leader {
     void update(Layout layout, long stableEpoch) {
         Entry now = layout.entry(replica.shard);
         boolean revised = now.revision() != entry.revision();
+        boolean newVoters = now.lineup() != entry.lineup();
         entry = now;
         stable = stableEpoch >= now.fence();
         if (revised) {
@@ -114,11 +116,27 @@ final class Leader {
         feeds.removeIf(feed -> feed.incarnation() != layout.incarnation(feed.node)
                 || (revised && !now.voters().contains(feed.node)));
         addFeeds(now.voters(), layout);
+        if (newVoters) {
+            storeLineup(now.lineup());
+        }
         addFeeds(now.target(), layout);
         if (!now.still()) {
             site.tickSoon();
         }
         step();
+    }
+
+    /**
+     * Should the controllers forget the change, recovery asks the former voters. So no record is saved without a voter
+     * until that one's disk says who the voters are now.
+     */
+    private void storeLineup(int lineup) {
+        feeds.forEach(feed -> feed.askToStore(lineup));
+        ownLineupsOwed++;
+        site.whenDurable(() -> {
+            ownLineupsOwed--;
+            replica.announceDurable();
+        });
     }
 
     private void addFeeds(IntList nodes, Layout layout) {
@@ -228,10 +246,7 @@ final class Leader {
 
     /** Some copy has more on disk, or the view has changed. */
     void advance() {
-        long reached = quorumStamp(entry.voters());
-        if (moveFloor != NOT_YET && !entry.target().isEmpty()) {
-            reached = Math.min(reached, quorumStamp(entry.target()));
-        }
+        long reached = savable();
         boolean rose = reached > saved && Stamp.term(reached) == term;
         if (rose) {
             saved = reached;
@@ -248,6 +263,19 @@ final class Leader {
         if (!reported) {
             reportNews();
         }
+    }
+
+    private long savable() {
+        long stamp = quorumStamp(entry.voters());
+        if (moveFloor != NOT_YET && !entry.target().isEmpty()) {
+            stamp = Math.min(stamp, quorumStamp(entry.target()));
+        }
+        for (int i = 0; i < feeds.size(); i++) {
+            if (feeds.get(i).owesLineup()) {
+                stamp = Math.min(stamp, feeds.get(i).acked());
+            }
+        }
+        return ownLineupsOwed > 0 ? Math.min(stamp, replica.durable()) : stamp;
     }
 
     void announceSaved() {
@@ -302,15 +330,14 @@ final class Leader {
         return entry.voters().intStream().allMatch(this::caughtUp);
     }
 
+    /** All of the target must keep up, not just its quorum, as saves will wait for each to store the new lineup. */
     private boolean moveReady() {
-        int successor = entry.successor();
-        if (moveFloor == NOT_YET
-                && entry.target().intStream().allMatch(node -> entry.voters().contains(node) || caughtUp(node))) {
-            moveFloor = replica.stamp();
+        IntList needed = entry.target().isEmpty() ? IntList.of(entry.successor()) : entry.target();
+        if (!needed.intStream().allMatch(this::caughtUp)) {
+            return false;
         }
-        return successor == Node.NONE
-                ? quorumStamp(entry.target()) >= moveFloor
-                : caughtUp(successor) && onDisk(successor) >= moveFloor;
+        moveFloor = Math.min(moveFloor, replica.stamp());
+        return needed.intStream().allMatch(node -> onDisk(node) >= moveFloor);
     }
 
     private boolean caughtUp(int node) {

@@ -40,6 +40,15 @@ final class Site {
         return Objects.requireNonNull(listener, "the shards need a listener before the node joins");
     }
 
+    /** Runs the action once all that is in the log now is on disk, which may be at once. */
+    void whenDurable(Runnable action) {
+        if (store.durable() >= store.appended()) {
+            action.run();
+        } else {
+            diskQueue.add(store.appended(), action);
+        }
+    }
+
     long newSession() {
         return ++lastSession;
     }

@@ -55,7 +55,7 @@ final class Tail {
 
     /**
      * Gives the reader every record after that stamp. False, having given nothing, if the stamp is too old or not in this
-     * copy's history. No stamp is used twice, so a copy that has one of these has the same history up to it.
+     * copy's history.
      */
     boolean replay(long after, Reader reader) {
         if (after < olderBase) {

@@ -1,0 +1,220 @@
+package dev.weft.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The placer, with primaries that do at once whatever it asks. */
+class PlacerTest {
+    private Placer placer = new Placer(1, 1);
+    private final Map<Integer, Long> incarnations = new HashMap<>();
+    private int machines;
+    private long epoch;
+    private int copiesMade;
+
+    private void start(int nodes, int machineCount, int shards) {
+        placer = new Placer(shards, nodes);
+        machines = machineCount;
+        IntStream.range(0, nodes).forEach(this::join);
+        settle();
+    }
+
+    private void join(int node) {
+        incarnations.put(node, ++epoch);
+        placer.joined(epoch, "n" + node, "m" + node % machines, new byte[0]);
+    }
+
+    private void evict(int node) {
+        placer.evicted(Objects.requireNonNull(incarnations.get(node)));
+    }
+
+    /** Returns the rounds of reports that it took. */
+    private int settle() {
+        int rounds = 0;
+        for (; placer.commit(++epoch) != Placer.Outcome.UNCHANGED; rounds++) {
+            assertThat(rounds).isLessThan(1000);
+            Layout layout = placer.layout();
+            for (int shard = 0; shard < layout.count(); shard++) {
+                Entry entry = layout.entry(shard);
+                if (entry.serving() && !entry.still()) {
+                    copiesMade += (int) entry.target()
+                            .intStream()
+                            .filter(node -> !entry.voters().contains(node))
+                            .count();
+                    report(shard, entry.revision(), Report.Kind.MOVE_READY);
+                } else if (!entry.serving() || !entry.whole()) {
+                    report(shard, entry.revision(), Report.Kind.WHOLE);
+                }
+            }
+        }
+        return rounds;
+    }
+
+    private void report(int shard, long revision, Report.Kind kind) {
+        Out out = new Out();
+        new Report(shard, revision, kind, Node.NONE).write(out);
+        placer.reported(placer.layout().primary(shard), out.toBytes());
+    }
+
+    private int spreadOf(ToIntFunction<Layout.Load> measure) {
+        List<Layout.Load> loads = placer.layout().loads();
+        IntSummaryStatistics all = placer.layout().nodes().stream()
+                .filter(Node::open)
+                .mapToInt(node -> measure.applyAsInt(loads.get(node.id())))
+                .summaryStatistics();
+        return all.getMax() - all.getMin();
+    }
+
+    private void assertCopies(int copies, int onMachines) {
+        Layout layout = placer.layout();
+        for (int shard = 0; shard < layout.count(); shard++) {
+            List<Node> voters = layout.entry(shard)
+                    .voters()
+                    .intStream()
+                    .mapToObj(layout.nodes()::get)
+                    .toList();
+            assertThat(voters.stream().filter(Node::open).distinct().count()).isEqualTo(copies);
+            assertThat(voters.stream().map(Node::machine).distinct().count()).isEqualTo(onMachines);
+        }
+    }
+
+    private int mostPartners() {
+        Map<Integer, Set<Integer>> partners = new HashMap<>();
+        for (int shard = 0; shard < placer.layout().count(); shard++) {
+            List<Integer> voters = placer.layout().entry(shard).voters();
+            voters.forEach(
+                    node -> partners.computeIfAbsent(node, _ -> new HashSet<>()).addAll(voters));
+        }
+        return partners.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1,32", "2,1,32", "3,3,32", "5,1,32", "8,2,64", "8,8,64", "7,7,32", "12,3,96", "400,100,3200"})
+    void theFirstPlacementIsEvenAndSpread(int nodes, int machineCount, int shards) {
+        start(nodes, machineCount, shards);
+        assertThat(placer.balanced()).isTrue();
+        assertCopies(Math.min(3, nodes), Math.min(3, machineCount));
+        assertThat(spreadOf(Layout.Load::copies)).isLessThanOrEqualTo(1);
+        assertThat(spreadOf(Layout.Load::primaries)).isLessThanOrEqualTo(1);
+        assertThat(mostPartners()).isLessThanOrEqualTo(4);
+        assertThat(copiesMade).isZero();
+    }
+
+    @Test
+    void machinesComeBeforeBalance() {
+        start(7, 3, 56);
+        assertThat(placer.balanced()).isTrue();
+        assertCopies(3, 3);
+    }
+
+    @Test
+    void aDeadNodesPrimariesGoToSeveralOthers() {
+        start(8, 8, 64);
+        Layout before = placer.layout();
+        evict(0);
+        assertThat(placer.commit(++epoch)).isEqualTo(Placer.Outcome.FENCED);
+        assertThat(IntStream.range(0, 64)
+                        .filter(shard -> before.entry(shard).primary() == 0)
+                        .map(shard -> placer.layout().entry(shard).primary())
+                        .distinct())
+                .hasSize(4);
+    }
+
+    @Test
+    void copiesSpreadAgainWhenTheThirdMachineReturns() {
+        start(6, 3, 48);
+        IntStream.of(0, 3).forEach(this::evict);
+        settle();
+        assertCopies(3, 2);
+        IntStream.of(0, 3).forEach(this::join);
+        settle();
+        assertCopies(3, 3);
+        assertThat(placer.layout().loads()).containsOnly(new Layout.Load(24, 8));
+    }
+
+    @Test
+    void fourThousandNodesLoseAMachineAndGetItBack() {
+        start(4000, 1000, 32_000);
+        long before = epoch;
+        IntStream.of(7, 1007, 2007, 3007).forEach(this::evict);
+        assertThat(settle()).isLessThan(30);
+        assertCopies(3, 3);
+        assertThat(copiesMade).isEqualTo(4 * 24);
+        Out delta = new Out();
+        placer.layout().writeSince(before, delta);
+        assertThat(delta.size()).isLessThan(10_000);
+
+        IntStream.of(7, 1007, 2007, 3007).forEach(this::join);
+        settle();
+        assertCopies(3, 3);
+        assertThat(copiesMade).isEqualTo(2 * 4 * 24);
+        assertThat(spreadOf(Layout.Load::copies)).isZero();
+        assertThat(spreadOf(Layout.Load::primaries)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aDrainNeverLeavesOneCopy() {
+        start(3, 3, 9);
+        placer.drain("n0", true);
+        settle();
+        assertThat(placer.drained("n0")).isTrue();
+        placer.drain("n1", true);
+        settle();
+        assertThat(placer.drained("n1")).isFalse();
+        assertThat(placer.drain("nobody", true)).isFalse();
+    }
+
+    @Test
+    void lateAndBrokenReportsChangeNothing() {
+        start(4, 4, 4);
+        long old = placer.layout().entry(0).revision();
+        evict(placer.layout().entry(0).voters().getInt(1));
+        placer.commit(++epoch);
+        report(0, old, Report.Kind.MOVE_READY);
+        placer.reported(placer.layout().primary(0), new byte[] {0, 1, 99, 0});
+        placer.reported(placer.layout().primary(0), new byte[] {-1});
+        assertThat(placer.commit(++epoch)).isEqualTo(Placer.Outcome.UNCHANGED);
+    }
+
+    @Test
+    void aNodeFromALargerClusterIsRefused() {
+        Out bytes = new Out();
+        new History(0, List.of(new History.Line(5, 1, 1, 0, 1, List.of("a")))).write(bytes);
+        assertThatThrownBy(() -> placer.joined(1, "a", "m", bytes.toBytes())).hasMessageContaining("shard count");
+        assertThat(placer.commit(1)).isEqualTo(Placer.Outcome.UNCHANGED);
+    }
+
+    @Test
+    void aRestoredPlacerDecidesAsTheOriginal() {
+        start(9, 3, 40);
+        Out saved = new Out();
+        placer.write(saved);
+        List<byte[]> results = new ArrayList<>();
+        long from = epoch;
+        for (Placer each : List.of(placer, Placer.read(new In(saved.toBytes())))) {
+            placer = each;
+            epoch = from;
+            evict(4);
+            settle();
+            Out out = new Out();
+            placer.write(out);
+            results.add(out.toBytes());
+        }
+        assertThat(results.getFirst()).isEqualTo(results.getLast());
+    }
+}

@@ -1,0 +1,270 @@
+package dev.weft.replication;
+
+import dev.weft.link.Links;
+import dev.weft.loop.Loop;
+import dev.weft.membership.Membership;
+import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
+import dev.weft.placement.Layout;
+import dev.weft.store.LogStore;
+import dev.weft.store.MemoryDisk;
+import dev.weft.store.Store;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One process: a real replicator and store, over a fake loop, links, membership and disk. */
+final class FakeNode implements Loop, Links, Membership {
+    final String name;
+    final String machine;
+    final MemoryDisk disk;
+    final Store store;
+    final Shards shards;
+
+    private final Timeline time;
+    private final FakeControllers controllers;
+    private final StoredMemory memory;
+    private final Timeline.Stream diskWork;
+    private final Map<Lane, Handler> handlers = new HashMap<>();
+    private final Map<Route, Timeline.Stream> streams = new HashMap<>();
+    private final Map<Route, Long> backlogs = new HashMap<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
+    private FakeControllers.Snapshot view = new FakeControllers.Snapshot(0, 0, 0, Layout.EMPTY);
+    private long self;
+    private boolean alive = true;
+
+    long bulkBytes;
+
+    private record Route(long to, Lane lane) {}
+
+    FakeNode(Timeline time, FakeControllers controllers, String name, String machine, MemoryDisk disk) {
+        this.time = time;
+        this.controllers = controllers;
+        this.name = name;
+        this.machine = machine;
+        this.disk = disk;
+        diskWork = time.new Stream();
+        try {
+            store = LogStore.open(this, disk, "test", name, this::onDisk, this::onDisk, LogStore.Sizes.SMALL);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        memory = new StoredMemory(this, store);
+        shards = new Replicator(this, this, this, store, memory);
+        later(this::join);
+    }
+
+    boolean alive() {
+        return alive;
+    }
+
+    /** Whether the controllers and this process agree that it is a member. */
+    boolean settledIn() {
+        return alive && controllers.member(self) != null;
+    }
+
+    /** The process dies, and its disk loses power. */
+    void crash() {
+        alive = false;
+        disk.powerCut(time.random);
+    }
+
+    void stallDisk(long nanos) {
+        diskWork.stall(nanos);
+    }
+
+    /** What is sent to that incarnation is held up. */
+    void stallLinks(long to, long nanos) {
+        for (Lane lane : Lane.values()) {
+            stream(new Route(to, lane)).stall(nanos);
+        }
+    }
+
+    /** Learns that it is evicted, and joins again. */
+    void rejoin() {
+        if (self != 0 && controllers.member(self) == null) {
+            self = 0;
+            listeners.forEach(listener -> listener.expelled("evicted"));
+            later(this::join);
+        }
+    }
+
+    private void join() {
+        self = controllers.join(this, memory.joinBytes());
+        view = received(Layout.EMPTY, 0);
+        listeners.forEach(Listener::joined);
+    }
+
+    void fetchView() {
+        if (controllers.member(self) != null && controllers.view.epoch() > view.epoch()) {
+            View before = view;
+            view = received(view.shards(), view.epoch());
+            listeners.forEach(listener -> listener.viewChanged(before, view));
+        }
+    }
+
+    private FakeControllers.Snapshot received(Layout base, long since) {
+        FakeControllers.Snapshot newest = controllers.view;
+        Out delta = new Out();
+        newest.shards().writeSince(since, delta);
+        return new FakeControllers.Snapshot(
+                newest.epoch(), newest.fenceEpoch(), newest.stableEpoch(), base.updated(new In(delta.toBytes())));
+    }
+
+    void run(Runnable task) {
+        if (alive) {
+            task.run();
+            while (!batchEnd.isEmpty()) {
+                batchEnd.removeFirst().run();
+            }
+        }
+    }
+
+    void later(Runnable task) {
+        time.after(time.delay(), () -> run(task));
+    }
+
+    private void onDisk(Runnable task) {
+        diskWork.add(() -> run(task));
+    }
+
+    private Timeline.Stream stream(Route route) {
+        return streams.computeIfAbsent(route, _ -> time.new Stream());
+    }
+
+    @Override
+    public void send(long to, Lane lane, Writable message) {
+        FakeNode target = controllers.member(to);
+        Out bytes = new Out();
+        message.write(bytes);
+        bulkBytes += lane == Lane.BULK ? bytes.size() : 0;
+        long from = self;
+        long epoch = view.epoch();
+        Route route = new Route(to, lane);
+        backlogs.merge(route, (long) bytes.size(), Long::sum);
+        stream(route).add(() -> {
+            backlogs.merge(route, (long) -bytes.size(), Long::sum);
+            if (target != null && target.self == to) {
+                target.run(() -> target.deliver(from, epoch, lane, bytes.toBytes()));
+            }
+        });
+    }
+
+    private void deliver(long from, long epoch, Lane lane, byte[] message) {
+        if (view.epoch() < epoch) {
+            fetchView();
+        }
+        if (view.epoch() >= epoch && view.member(from) != null) {
+            Objects.requireNonNull(handlers.get(lane)).receive(from, new In(message));
+        }
+    }
+
+    @Override
+    public void handle(Lane lane, Handler handler) {
+        handlers.put(lane, handler);
+    }
+
+    @Override
+    public long backlog(long peer, Lane lane) {
+        return backlogs.getOrDefault(new Route(peer, lane), 0L);
+    }
+
+    @Override
+    public void place(byte[] report) {
+        long from = self;
+        stream(new Route(0, Lane.OPERATIONS)).add(() -> controllers.report(from, report));
+    }
+
+    @Override
+    public long self() {
+        return self;
+    }
+
+    @Override
+    public View view() {
+        return view;
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public long nanoTime() {
+        return time.now();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        time.after(0, () -> run(task));
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        boolean[] cancelled = {false};
+        time.after(delayNanos, () -> run(cancelled[0] ? () -> {} : task));
+        return () -> cancelled[0] = true;
+    }
+
+    @Override
+    public void atBatchEnd(Runnable task) {
+        batchEnd.add(task);
+    }
+
+    // Replication must be safe without leases, threads or probes, so it is given none.
+
+    @Override
+    public Thread newThread(Runnable body, Gate gate) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean leased() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void expect(long peer, int change) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long silenceNanos(long peer) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void catchUp(long epoch) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void complain(long peer) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void suspect(long peer) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void condemn(ThreadId thread, String reason) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void report(long epoch, List<View.Stuck> stuck) {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -89,14 +89,14 @@ final class ThreadRules {
         boolean reachable = !timeline.hit(ends, sent.sentAt(), raised.raisedAt())
                 && (arrived || !timeline.troubled(op.client(), op.from(), raised.raisedAt()));
         if (raised.count() > 0 && !sent.repeat() && reachable) {
-            long raisedAt = raised.raisedAt() - timeline.clockError();
+            long raisedAt = raised.raisedAt();
             if (!arrived && sent.way() != Event.Way.THREAD) {
                 raisedAt = Math.min(raisedAt, sent.returnedAt());
             }
             verdict.checkTime(
                     Rule.P3,
                     raisedAt - sent.sentAt(),
-                    INTERRUPT_LIMIT,
+                    INTERRUPT_LIMIT + timeline.clockError(),
                     () -> "by %s from %s at %d to a head on %s in %s"
                             .formatted(sent.way(), sent.sender(), sent.sentAt() / 1_000, raised.head(), op));
         }
@@ -121,8 +121,8 @@ final class ThreadRules {
                 .findFirst()
                 .ifPresent(fault -> verdict.checkTime(
                         Rule.P6,
-                        op.to() - awakeSince(op.client(), fault.start(), op.to()) - timeline.clockError(),
-                        FAILURE_LIMIT,
+                        op.to() - awakeSince(op.client(), fault.start(), op.to()),
+                        FAILURE_LIMIT + timeline.clockError(),
                         () -> op + ", on " + parked.nodes() + ", after " + fault.toLine()));
         // Two nodes may hold two copies of a shard, which then stops, with all threads in it.
         if (op.failed() && op.to() <= waitedUntil && timeline.nodesHit(op.to(), op.to()) <= 1) {

@@ -23,6 +23,9 @@
     <module>check/record</module>
     <module>check/workload</module>
     <module>check/runner</module>
+    <module>examples/kestrel</module>
+    <module>bench/harness</module>
+    <module>bench/kestrel</module>
     <module>cli</module>
     <module>tests</module>
   </modules>
@@ -98,6 +101,13 @@
   </build>
 
   <profiles>
+    <!-- Systems that Weft is measured against. Nothing in the product depends on them. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers/hazelcast</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code, NullAway on the source alone. -->
     <profile>
       <id>lint</id>

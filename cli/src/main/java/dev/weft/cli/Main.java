@@ -1,7 +1,10 @@
 package dev.weft.cli;
 
+import dev.weft.bench.BenchCommand;
+import dev.weft.bench.BenchSumCommand;
 import dev.weft.check.CheckCommand;
 import dev.weft.config.ConfigException;
+import dev.weft.local.Undo;
 import dev.weft.local.UserError;
 import dev.weft.membership.AdminException;
 import dev.weft.model.Address;
@@ -18,10 +21,13 @@ import picocli.CommandLine.Option;
         synopsisSubcommandLabel = "COMMAND")
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
             ClusterCommand.class,
             RunCommand.class,
             ClasspathCommand.class,
             CheckCommand.class,
+            BenchCommand.class,
+            BenchSumCommand.class,
             InitCommand.class,
             MachineCommand.class,
             StatusCommand.class,
@@ -98,6 +104,9 @@ public final class Main {
 
     private static int explainFailure(Exception e, CommandLine command, CommandLine.ParseResult parsed)
             throws Exception {
+        if (Undo.isExiting()) {
+            return 1;
+        }
         if (e instanceof UserError || e instanceof ConfigException || e instanceof AdminException) {
             Console.say(String.valueOf(e.getMessage()));
             return 1;

@@ -2,11 +2,11 @@ package dev.weft.cli;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.Server;
+import dev.weft.local.UserError;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Runs one node in the foreground. `weft machine` and `weft cluster` use this.")
 final class NodeCommand implements Callable<Integer> {
-    /** A node outwaits any outage of the controllers. */
-    private static final Duration JOIN_LIMIT = Duration.ofDays(3650);
 
     @Mixin
     DirOption dir = new DirOption();
@@ -52,7 +50,7 @@ final class NodeCommand implements Callable<Integer> {
     Path data;
 
     @Override
-    public Integer call() throws Exception {
+    public Integer call() {
         ClusterConfig config = dir.config();
         Hosts.requireUsable(listen, config);
         MemberOptions options = MemberOptions.node(
@@ -65,8 +63,6 @@ final class NodeCommand implements Callable<Integer> {
         Member member = Serving.start(name, () -> Member.start(options));
         Serving.atExit(member::close);
         System.out.println(Server.startedLine(name, listen));
-        Serving.join(name, member, JOIN_LIMIT);
-        Serving.untilStopped();
-        return 0;
+        throw new UserError("the cluster refuses " + name + ": " + member.awaitRefusal());
     }
 }

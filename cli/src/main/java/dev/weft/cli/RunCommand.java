@@ -58,7 +58,7 @@ final class RunCommand implements Callable<Program> {
     List<String> args = new ArrayList<>();
 
     @Override
-    public Program call() throws Exception {
+    public Program call() {
         if (single == (dir != null)) {
             throw new UserError("give either --dir DIR, to run on a cluster, or --single, to run without one");
         }
@@ -77,7 +77,9 @@ final class RunCommand implements Callable<Program> {
         MemberOptions options = MemberOptions.client(config, name, Hosts.defaultMachine(address.host()), address, code);
         Member member = Serving.start(name, () -> Member.start(options));
         Serving.atExit(member::close);
-        Serving.join(name, member, JOIN_LIMIT);
-        return program;
+        return Serving.start(name, () -> {
+            member.awaitJoined(JOIN_LIMIT);
+            return program;
+        });
     }
 }

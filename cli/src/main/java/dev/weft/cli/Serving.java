@@ -1,10 +1,8 @@
 package dev.weft.cli;
 
 import dev.weft.local.UserError;
-import dev.weft.member.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 
 /** What the commands that run until they are stopped have in common. */
@@ -22,13 +20,6 @@ final class Serving {
         } catch (Exception e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    static void join(String name, Member member, Duration limit) {
-        start(name, () -> {
-            member.awaitJoined(limit);
-            return member;
-        });
     }
 
     static void atExit(Runnable stop) {

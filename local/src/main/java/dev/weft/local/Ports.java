@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
  * <p>A port is reserved by holding the UDP port of the same number: every launcher on the machine sees that, and it
  * ends with its holder. Ports lie outside the range from which the kernel picks for outgoing connections.
  */
-final class Ports implements AutoCloseable {
-    static final String HOST = "127.0.0.1";
+public final class Ports implements AutoCloseable {
+    public static final String HOST = "127.0.0.1";
 
     private static final int LOWEST = 10_000;
     private static final int HIGHEST = 65_535;
@@ -50,7 +50,7 @@ final class Ports implements AutoCloseable {
         }
     }
 
-    synchronized int reserveAny() {
+    public synchronized int reserveAny() {
         if (candidates.isEmpty()) {
             candidates.addAll(nonEphemeralInRandomOrder());
         }

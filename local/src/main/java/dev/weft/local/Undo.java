@@ -33,6 +33,16 @@ public final class Undo implements AutoCloseable {
         }
     }
 
+    /** Whether the JVM is on its way out, so that failures now come from the hooks stopping things. */
+    public static boolean isExiting() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(new Thread(() -> {}));
+            return false;
+        } catch (IllegalStateException exiting) {
+            return true;
+        }
+    }
+
     private synchronized void run() {
         if (!over) {
             over = true;

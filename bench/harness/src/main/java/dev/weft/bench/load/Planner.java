@@ -1,0 +1,20 @@
+package dev.weft.bench.load;
+
+import java.util.function.Supplier;
+
+/** The system under test, as a driver sees it. A plan that a fault ends throws {@link dev.weft.ThreadFailedError}. */
+public interface Planner {
+    /** Runs the task on a thread of its own, and returns a way to get that thread's ID. It may wait under overload. */
+    Supplier<String> start(Runnable task);
+
+    /** Returns the price, once every write is acknowledged and every lock released. */
+    int plan(Trip trip) throws InterruptedException;
+
+    /** The object's counter. Makes the object if it does not exist. */
+    long visits(Region region, int object);
+
+    /** Makes the quote if it does not exist. */
+    default void makeQuote(int quote) {
+        throw new UnsupportedOperationException("no peak");
+    }
+}

@@ -1,0 +1,52 @@
+package dev.weft.bench.kestrel;
+
+import dev.weft.Weft;
+import dev.weft.bench.load.Driver;
+import dev.weft.bench.load.Planner;
+import dev.weft.bench.load.Region;
+import dev.weft.bench.load.Trip;
+import dev.weft.kestrel.Facility;
+import dev.weft.kestrel.Plan;
+import dev.weft.kestrel.Quote;
+import dev.weft.kestrel.Shipment;
+import dev.weft.kestrel.Stop;
+import java.io.IOException;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** The client that starts plans. */
+public final class KestrelPlanner implements Planner {
+    private KestrelPlanner() {}
+
+    public static void main(String[] args) throws IOException, InterruptedException {
+        Driver.serve(new KestrelPlanner());
+    }
+
+    @Override
+    public Supplier<String> start(Runnable task) {
+        return Weft.start(Executors.callable(task))::id;
+    }
+
+    @Override
+    public int plan(Trip trip) throws InterruptedException {
+        return new Plan(
+                        trip.id(),
+                        trip.shipment(),
+                        trip.facilities(),
+                        trip.holdsFacilities(),
+                        trip.callsBack(),
+                        trip.quote())
+                .run();
+    }
+
+    @Override
+    public long visits(Region region, int object) {
+        Stop stop = region.isShipment(object) ? Shipment.numbered(object) : Facility.numbered(object);
+        return stop.visits();
+    }
+
+    @Override
+    public void makeQuote(int quote) {
+        Quote.numbered(quote).openRequests();
+    }
+}

@@ -220,7 +220,7 @@ class RealControllersTest {
     }
 
     private View view() {
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             return node.view();
         }
     }

@@ -50,7 +50,7 @@ public final class ReliableLinks implements Links {
         this.network = network;
         this.loop = loop;
         this.membership = membership;
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             network.accept(connection -> new Arrival(this, connection));
             membership.listen(new Changes());
         }

@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
  *   <li>run Netty's tasks, which write each connection once.
  * </ol>
  *
- * All but the ready threads run on one virtual thread. So Netty sees a single owner whichever carrier leads, and no
- * carrier ever blocks on the loop lock, whose next holder may be a thread that needs that carrier.
+ * All but the ready threads run on one virtual thread. So Netty sees a single owner whichever carrier leads.
  */
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
@@ -41,6 +40,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private static final long NO_TASKS = -1;
 
     private final Consumer<Throwable> onBug;
+    private final LoopLock lock = new LoopLock();
     private final Scheduler scheduler = new Scheduler(this::wake, this::fail);
     private final Thread thread = scheduler.newLoopThread(this::live);
     private final ManualIoEventLoop sockets;
@@ -90,6 +90,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public Held lock() {
+        return lock.acquire();
+    }
+
+    @Override
     public long nanoTime() {
         return System.nanoTime();
     }
@@ -136,9 +141,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     /** Runs protocol code from a socket's callback: under the lock, and as a bug if it throws. */
-    public synchronized void runProtocol(Runnable code) {
-        if (!sockets.isShuttingDown()) {
-            guard(code);
+    public void runProtocol(Runnable code) {
+        try (var _ = lock()) {
+            if (!sockets.isShuttingDown()) {
+                guard(code);
+            }
         }
     }
 
@@ -150,7 +157,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     public void close() {
         closing = true;
         wake();
-        if (!Thread.holdsLock(this) && Thread.currentThread() != thread) {
+        if (!holdsLock() && Thread.currentThread() != thread) {
             try {
                 if (!ended.await(CLOSE_LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
                     LOG.warn("The loop did not stop within {} s", CLOSE_LIMIT.toSeconds());
@@ -159,6 +166,10 @@ public final class CarrierLoop implements Loop, AutoCloseable {
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    boolean holdsLock() {
+        return lock.isHeldByCurrentThread();
     }
 
     private void wake() {
@@ -223,7 +234,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             if (scheduler.hasReady()) {
                 Thread.yield();
             }
-            synchronized (this) {
+            try (var _ = lock()) {
                 while (!batchEnd.isEmpty()) {
                     guard(batchEnd.remove());
                 }
@@ -235,10 +246,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         }
     }
 
-    private synchronized void runDue(long now) {
-        guard(() -> timers.runDue(now));
-        for (int i = 0; i < POSTED_PER_ROUND && !posted.isEmpty(); i++) {
-            guard(posted.remove());
+    private void runDue(long now) {
+        try (var _ = lock()) {
+            guard(() -> timers.runDue(now));
+            for (int i = 0; i < POSTED_PER_ROUND && !posted.isEmpty(); i++) {
+                guard(posted.remove());
+            }
         }
     }
 

@@ -3,11 +3,14 @@ package dev.weft.loop;
 /**
  * A process's clock, timers and scheduler, real or simulated.
  *
- * <p>All protocol state of a process is guarded by this object's monitor, "the loop lock". Timers, tasks and network
- * callbacks run holding it; application threads take it with {@code synchronized (loop)}. Nobody blocks, parks or runs
+ * <p>All protocol state of a process is guarded by one re-entrant lock, "the loop lock". Timers, tasks and network
+ * callbacks run holding it; application threads take it with {@link #lock}. Nobody blocks, parks or runs
  * application code while holding it.
  */
 public interface Loop {
+    /** Takes the loop lock, for a try-with-resources. */
+    Held lock();
+
     /** The monotonic clock. Any thread may read it. */
     long nanoTime();
 
@@ -33,6 +36,12 @@ public interface Loop {
 
     /** Runs a pre-empted thread soon, because it has just been interrupted or stopped. Needs no lock. */
     default void hurry(Thread thread) {}
+
+    /** A hold of the loop lock. */
+    interface Held extends AutoCloseable {
+        @Override
+        void close();
+    }
 
     /** A scheduled task. */
     interface Timer {

@@ -3,6 +3,7 @@ package dev.weft.loop;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,31 @@ public final class VirtualThreads {
                     "Weft needs JDK " + OLDEST_JDK + " or later, and this is " + Runtime.version()
                             + ", which can leave virtual threads parked for ever; set JAVA_HOME to a newer JDK");
         }
-        if (!Thread.class.getModule().isOpen("java.lang", VirtualThreads.class.getModule())) {
-            throw new IllegalStateException("Weft schedules virtual threads itself; start the JVM with"
-                    + " --add-opens java.base/java.lang=ALL-UNNAMED");
+        for (String internal : List.of("java.lang", "jdk.internal.vm")) {
+            if (!Thread.class.getModule().isOpen(internal, VirtualThreads.class.getModule())) {
+                throw new IllegalStateException(
+                        "Weft schedules virtual threads itself; start the JVM with --add-opens java.base/" + internal
+                                + "=ALL-UNNAMED");
+            }
+        }
+    }
+
+    /** Keeps a virtual thread on its carrier, even if it blocks, until the matching {@link #unpin}. */
+    static void pin() {
+        run(Internals.PIN);
+    }
+
+    static void unpin() {
+        run(Internals.UNPIN);
+    }
+
+    private static void run(MethodHandle action) {
+        try {
+            action.invokeExact();
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new AssertionError(e);
         }
     }
 
@@ -67,6 +90,8 @@ public final class VirtualThreads {
 
     private static final class Internals {
         static final MethodHandle BUILDER;
+        static final MethodHandle PIN;
+        static final MethodHandle UNPIN;
         static final Executor JDK_SCHEDULER;
 
         static {
@@ -75,6 +100,9 @@ public final class VirtualThreads {
                 Class<?> builder = Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder");
                 BUILDER = lookup.findConstructor(builder, MethodType.methodType(void.class, Executor.class))
                         .asType(MethodType.methodType(Thread.Builder.class, Executor.class));
+                Class<?> continuation = Class.forName("jdk.internal.vm.Continuation");
+                PIN = MethodHandles.lookup().unreflect(continuation.getMethod("pin"));
+                UNPIN = MethodHandles.lookup().unreflect(continuation.getMethod("unpin"));
                 Class<?> thread = Class.forName("java.lang.VirtualThread");
                 var scheduler = thread.getDeclaredMethod("defaultScheduler");
                 scheduler.setAccessible(true);

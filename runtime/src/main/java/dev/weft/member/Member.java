@@ -97,7 +97,7 @@ public final class Member implements AutoCloseable {
             LogStore store = folder == null
                     ? null
                     : LogStore.open(loop, folder, options.config().id().toString(), options.name());
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 return new Member(options, loop, network, address, store);
             }
         } catch (IOException e) {
@@ -116,7 +116,7 @@ public final class Member implements AutoCloseable {
         } catch (ExecutionException e) {
             throw new IllegalStateException(Objects.requireNonNull(e.getCause()).getMessage(), e);
         } catch (TimeoutException e) {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 throw new IllegalStateException(
                         "could not join the cluster in " + limit.toSeconds() + " s: " + membership.waitingFor(), e);
             }
@@ -132,7 +132,7 @@ public final class Member implements AutoCloseable {
     @Override
     public void close() {
         CountDownLatch left = new CountDownLatch(1);
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             if (closed) {
                 return;
             }

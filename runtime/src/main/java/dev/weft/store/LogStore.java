@@ -74,7 +74,7 @@ public final class LogStore implements Store, Closeable {
             Loop loop, Disk disk, String cluster, String node, Executor writer, Executor janitor, Sizes sizes)
             throws IOException {
         Recovery recovered = Recovery.run(disk, new Identity(cluster, node), sizes);
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             LogStore store = new LogStore(loop, disk, recovered, writer, janitor, sizes);
             store.log.segments.release(store.contents.floor(recovered.end));
             return store;
@@ -84,7 +84,7 @@ public final class LogStore implements Store, Closeable {
     /** Changes that are not durable yet may be lost, as in a crash. The caller must not hold the loop lock. */
     @Override
     public void close() throws IOException {
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             writer.stop();
             janitor.stop();
         }

@@ -56,7 +56,7 @@ final class Calls {
         long target = route.owner;
         Strand.Outcall call;
         int size;
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             strand.checkAlive();
             if (site.isGone(target)) {
                 return Reply.of(Reply.Kind.MOVED, 0);
@@ -91,7 +91,7 @@ final class Calls {
                 serve(strand);
             }
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 strand.outcall = call.outer;
                 strand.footprint.truncate(size);
                 count(target, -1);
@@ -154,7 +154,7 @@ final class Calls {
                 strand.await(() -> strand.incoming != null);
             }
         } catch (ThreadFailedError e) {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 dropIncoming(strand);
                 strand.thread = null;
             }

@@ -32,7 +32,7 @@ final class Monitors {
                 return true;
             });
         } catch (ThreadFailedError e) {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 withdraw(strand, cell);
             }
             throw e;
@@ -59,7 +59,7 @@ final class Monitors {
         try {
             site.saves.release(strand, cell);
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 strand.footprint.pop(cell.ref);
                 if (strand.death == null) {
                     free(strand, cell);
@@ -74,7 +74,7 @@ final class Monitors {
      * notified and interrupted returns normally with the status set, so that no notification is lost.
      */
     boolean await(Strand strand, Cell cell, long nanos) {
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             strand.checkAlive();
             if (strand.clearInterrupt()) {
                 return true;
@@ -89,7 +89,7 @@ final class Monitors {
             throw e;
         } finally {
             if (wait.timer != null) {
-                synchronized (site.loop) {
+                try (var _ = site.loop.lock()) {
                     wait.timer.cancel();
                 }
             }
@@ -152,7 +152,7 @@ final class Monitors {
         if (!released) {
             return;
         }
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             withdraw(strand, cell);
         }
         if (cell.touchedBy(strand) == 0 && (strand.frame == null || strand.frame.cell != cell)) {

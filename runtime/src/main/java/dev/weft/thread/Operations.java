@@ -44,7 +44,7 @@ final class Operations {
                 case LIST -> throw new IllegalStateException("a listing has no cell");
             };
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 site.cells.leave(cell);
             }
         }
@@ -96,7 +96,7 @@ final class Operations {
         Cell cell = frame.cell;
         Strand strand = frame.strand;
         boolean mustStay = frame.body != null && site.app.mustStay(frame.body);
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             if (frame.body == cell.body) {
                 cell.mustStay = mustStay;
                 if (mustStay && strand.pins > 0) {
@@ -138,7 +138,7 @@ final class Operations {
         try {
             body = cell.state == null ? construct(strand, cell) : site.app.load(cell.ref, cell.state);
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 cell.body = body;
                 cell.maker = null;
                 cell.wakeSleepers();
@@ -149,7 +149,7 @@ final class Operations {
 
     private Object construct(Strand strand, Cell cell) {
         Frame frame;
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             frame = cell.push(strand);
         }
         try {
@@ -200,7 +200,7 @@ final class Operations {
             try {
                 return site.saves.delete(strand, cell);
             } finally {
-                synchronized (site.loop) {
+                try (var _ = site.loop.lock()) {
                     cell.maker = null;
                     cell.wakeSleepers();
                 }
@@ -224,7 +224,7 @@ final class Operations {
     private Reply list(Strand strand, Route route) {
         Out out = new Out();
         long stamp;
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             if (!site.serves(route.shard)) {
                 return Reply.of(Reply.Kind.MOVED, 0);
             }

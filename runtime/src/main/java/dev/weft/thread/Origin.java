@@ -85,7 +85,7 @@ final class Origin {
         Object value = null;
         Throwable thrown = null;
         try {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 notBegun--;
             }
             strand.checkAlive();
@@ -93,7 +93,7 @@ final class Origin {
         } catch (Throwable e) {
             thrown = e;
         }
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             live--;
             Life life = Objects.requireNonNull(strand.life);
             life.exited = true;
@@ -179,7 +179,7 @@ final class Origin {
         } else if (site.expelled() == null) {
             chore(strand -> {
                 Reply reply = encode(encode, life);
-                synchronized (site.loop) {
+                try (var _ = site.loop.lock()) {
                     site.send(joiner.member(), new Joined(joiner.query(), reply));
                 }
             });

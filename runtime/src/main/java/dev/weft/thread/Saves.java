@@ -48,7 +48,7 @@ final class Saves {
         } catch (RefusedError e) {
             frame.before = null; // the holder may put that right before it releases
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 Snapshots.unclaim(cell);
             }
         }
@@ -90,7 +90,7 @@ final class Saves {
     /** The fields that other threads may have changed and that this frame must not save. */
     private long unreleased(Frame frame) {
         Cell cell = frame.cell;
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             long fields = site.fence.stained(cell);
             return cell.holder == null || cell.holder == frame.strand ? fields : fields | cell.touchedBy(cell.holder);
         }
@@ -124,7 +124,7 @@ final class Saves {
         if (existed) {
             write(strand, cell, null);
         }
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             cell.body = null;
             cell.heldTouched = 0;
             cell.mustStay = false;
@@ -155,7 +155,7 @@ final class Saves {
                 write(strand, cell, state);
             }
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 Snapshots.unclaim(cell);
             }
         }
@@ -205,7 +205,7 @@ final class Saves {
         try {
             restore(janitor, cell, janitor, fields);
         } finally {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 Snapshots.unclaim(cell);
             }
         }
@@ -226,12 +226,12 @@ final class Saves {
             replaced = Snapshots.frozen(
                     saver, cell, () -> site.app.restore(body, state, ~fields | keptFor(cell, culprit)));
         } catch (RuntimeException | Error e) {
-            synchronized (site.loop) {
+            try (var _ = site.loop.lock()) {
                 site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
             }
             return;
         }
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 if (frame.strand != culprit && (frame.touched() & replaced) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
@@ -242,7 +242,7 @@ final class Saves {
 
     private long keptFor(Cell cell, Strand culprit) {
         long kept = 0;
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 if (frame.strand != culprit && frame.strand.death == null) {
                     kept |= frame.written | (frame.strand == cell.holder ? frame.reached : 0);

@@ -59,7 +59,7 @@ final class Snapshots {
     }
 
     private static boolean anotherIsMounted(Strand strand, Cell cell) {
-        synchronized (strand.site.loop) {
+        try (var _ = strand.site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 if (frame.strand != strand && frame.strand.activeIn == cell && frame.strand.mounted) {
                     return true;

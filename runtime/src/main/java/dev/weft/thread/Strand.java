@@ -147,7 +147,7 @@ final class Strand implements Loop.Gate {
     }
 
     private boolean tryStep(BooleanSupplier step) {
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             boolean done = true;
             try {
                 if (blocked) {
@@ -326,7 +326,7 @@ final class Strand implements Loop.Gate {
 
     /** For the strand's own thread to throw. */
     ThreadFailedError failure(Death dead) {
-        synchronized (site.loop) {
+        try (var _ = site.loop.lock()) {
             dead.thrown = true;
             if (dead.kicked) {
                 dead.kicked = false;

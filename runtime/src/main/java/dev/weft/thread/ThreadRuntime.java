@@ -179,7 +179,7 @@ public final class ThreadRuntime implements Threads {
     }
 
     private boolean isReborn(Strand strand, Death death) {
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             if (strand.life == null || !strand.life.ordinary || strand.isInside()) {
                 return false;
             }
@@ -193,7 +193,7 @@ public final class ThreadRuntime implements Threads {
 
     /** Runs the action under the lock, waiting for the member to rejoin if it has to. */
     private <T> T withSite(Function<Site, T> action) {
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             if (site != null) {
                 return action.apply(site);
             }
@@ -201,13 +201,13 @@ public final class ThreadRuntime implements Threads {
         Thread thread = Thread.currentThread();
         long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
         boolean interrupted = false;
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             awaitingSite.add(thread);
             loop.schedule(Limits.PATIENCE_NANOS, () -> LockSupport.unpark(thread));
         }
         try {
             while (true) {
-                synchronized (loop) {
+                try (var _ = loop.lock()) {
                     if (site != null) {
                         return action.apply(site);
                     }
@@ -219,7 +219,7 @@ public final class ThreadRuntime implements Threads {
                 interrupted |= Thread.interrupted();
             }
         } finally {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 awaitingSite.remove(thread);
             }
             if (interrupted) {
@@ -259,7 +259,7 @@ public final class ThreadRuntime implements Threads {
         Strand strand = strand();
         Site here = strand.site;
         Cell cell;
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             strand.checkAlive();
             cell = here.cells.get(ref);
             if (cell == null || cell.discarded || cell.body != body) {
@@ -271,7 +271,7 @@ public final class ThreadRuntime implements Threads {
         try {
             return here.operations.inFrame(strand, cell, code);
         } finally {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 here.cells.leave(cell);
             }
         }
@@ -280,7 +280,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void enter(Ref ref) {
         Strand strand = strand();
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             strand.checkAlive();
             long holder = strand.footprint.holder(ref);
             if (holder != 0) {
@@ -294,7 +294,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void exit(Ref ref) {
         Strand strand = Objects.requireNonNull(strands.get());
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             if (strand.death != null || strand.footprint.holdsTwice(ref)) {
                 strand.footprint.pop(ref);
                 strand.checkAlive();
@@ -305,7 +305,7 @@ public final class ThreadRuntime implements Threads {
         try {
             perform(strand, Op.EXIT, ref, Reply.EMPTY);
         } finally {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 strand.footprint.pop(ref);
             }
         }
@@ -363,7 +363,7 @@ public final class ThreadRuntime implements Threads {
     public void pin(int change) {
         Strand strand = strands.get();
         if (strand != null) {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 strand.pins += change;
                 if (strand.pins <= 0) {
                     strand.unpinAll();
@@ -447,7 +447,7 @@ public final class ThreadRuntime implements Threads {
     }
 
     private int shardCount() {
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             return membership.view().shards().count();
         }
     }
@@ -517,7 +517,7 @@ public final class ThreadRuntime implements Threads {
         Joins.Query query = null;
         try {
             Life local;
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 local = thread.origin() == here.self ? here.origin.find(thread) : null;
                 query = local == null ? here.joins.ask(thread, false) : null;
             }
@@ -538,7 +538,7 @@ public final class ThreadRuntime implements Threads {
             throw e;
         } finally {
             if (query != null) {
-                synchronized (loop) {
+                try (var _ = loop.lock()) {
                     here.joins.cancel(query);
                 }
             }

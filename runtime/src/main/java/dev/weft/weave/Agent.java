@@ -55,7 +55,7 @@ public final class Agent implements ClassFileTransformer {
                 Object.class.getModule(),
                 Set.of(),
                 Map.of(),
-                Map.of("java.lang", runtime, "java.lang.invoke", runtime),
+                Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime),
                 Set.of(),
                 Map.of());
         Agent agent = new Agent();

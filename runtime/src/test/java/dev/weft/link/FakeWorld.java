@@ -83,6 +83,11 @@ final class FakeWorld implements Loop {
     }
 
     @Override
+    public Held lock() {
+        return () -> {};
+    }
+
+    @Override
     public long nanoTime() {
         return now;
     }

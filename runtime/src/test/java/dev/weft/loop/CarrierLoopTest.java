@@ -44,7 +44,7 @@ class CarrierLoopTest {
     void timersRunInOrderUnderTheLockUnlessCancelled() throws Exception {
         List<Integer> ran = new ArrayList<>();
         CompletableFuture<Boolean> locked = new CompletableFuture<>();
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             loop.schedule(Long.MAX_VALUE, () -> ran.add(-1));
             for (int i = 0; i < 20_000; i++) {
                 int number = i;
@@ -53,7 +53,7 @@ class CarrierLoopTest {
                     timer.cancel();
                 }
             }
-            loop.schedule(2_000_000, () -> locked.complete(Thread.holdsLock(loop)));
+            loop.schedule(2_000_000, () -> locked.complete(loop.holdsLock()));
         }
         assertThat(locked.get()).isTrue();
         assertThat(ran).hasSize(10_000).isSorted().allMatch(number -> number % 2 == 0);
@@ -64,7 +64,7 @@ class CarrierLoopTest {
         List<String> order = Collections.synchronizedList(new ArrayList<>());
         CountDownLatch done = new CountDownLatch(1);
         start(() -> {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 loop.atBatchEnd(() -> {
                     order.add("end");
                     loop.atBatchEnd(done::countDown);
@@ -181,7 +181,7 @@ class CarrierLoopTest {
     void anExceptionFromProtocolCodeStopsTheLoop() throws Exception {
         RuntimeException thrown = new IllegalStateException("planted");
         AtomicInteger later = new AtomicInteger();
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             loop.execute(() -> {
                 throw thrown;
             });
@@ -210,7 +210,7 @@ class CarrierLoopTest {
     }
 
     private void locked(Runnable code) {
-        synchronized (loop) {
+        try (var _ = loop.lock()) {
             code.run();
         }
     }

@@ -155,7 +155,7 @@ class NettyNetworkTest {
 
     private Address server(String host, BiConsumer<Network.Connection, In> answer) {
         NettyNetwork network = new NettyNetwork(serverLoop, CLUSTER);
-        synchronized (serverLoop) {
+        try (var _ = serverLoop.lock()) {
             network.accept(connection -> {
                 accepted.incrementAndGet();
                 return new Network.Receiver() {
@@ -206,13 +206,13 @@ class NettyNetworkTest {
 
         Client(ClusterConfig config, Address server) {
             Network network = new NettyNetwork(loop, config);
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 connection = network.connect(server, this);
             }
         }
 
         void send(byte[] frame) {
-            synchronized (loop) {
+            try (var _ = loop.lock()) {
                 connection.send(frame, 0, frame.length);
             }
         }

@@ -200,6 +200,11 @@ final class FakeNode implements Loop, Links, Membership {
     }
 
     @Override
+    public Held lock() {
+        return () -> {};
+    }
+
+    @Override
     public long nanoTime() {
         return time.now();
     }

@@ -37,6 +37,11 @@ class FolderTest {
         }
 
         @Override
+        public Held lock() {
+            return () -> {};
+        }
+
+        @Override
         public long nanoTime() {
             return System.nanoTime();
         }

@@ -84,6 +84,11 @@ final class Rig implements Loop {
     }
 
     @Override
+    public Held lock() {
+        return () -> {};
+    }
+
+    @Override
     public long nanoTime() {
         return now;
     }

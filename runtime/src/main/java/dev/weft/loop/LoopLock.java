@@ -1,0 +1,42 @@
+package dev.weft.loop;
+
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The loop lock. Its holder and its waiters keep their carriers. If waiters left them, as with a monitor, each would get
+ * the lock only after a trip through the ready queue, and the loop's own thread would wait in line behind thousands.
+ */
+final class LoopLock implements Loop.Held {
+    /** The lock is held for well under a microsecond at a time, unless its holder has lost its core. */
+    private static final int SPINS = 200;
+
+    private final ReentrantLock lock = new ReentrantLock();
+
+    Loop.Held acquire() {
+        VirtualThreads.pin();
+        if (!lock.tryLock()) {
+            contend();
+        }
+        return this;
+    }
+
+    private void contend() {
+        for (int i = 0; i < SPINS; i++) {
+            Thread.onSpinWait();
+            if (!lock.isLocked() && lock.tryLock()) {
+                return;
+            }
+        }
+        lock.lock();
+    }
+
+    @Override
+    public void close() {
+        lock.unlock();
+        VirtualThreads.unpin();
+    }
+
+    boolean isHeldByCurrentThread() {
+        return lock.isHeldByCurrentThread();
+    }
+}

@@ -1,0 +1,177 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.Consensus;
+import dev.weft.controller.quorum.Consensus.Group;
+import dev.weft.controller.quorum.Consensus.Position;
+import dev.weft.controller.quorum.Consensus.Saved;
+import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.Standing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Consensus as an oracle: an entry commits when the leader is in touch with a majority of the voters, and reaches each
+ * seat while it is in touch with the leader. A deposed leader that is out of touch goes on believing that it leads.
+ */
+final class FakeLog {
+    private static final long STEP = 20 * World.MILLI;
+    private static final long ELECTION = 500 * World.MILLI;
+
+    /** By controller index. Tests replace these to give a controller an old or an empty disk. */
+    final Map<Integer, Saved> disks = new HashMap<>();
+
+    private final World world;
+    private final Map<Group, Log> logs = new LinkedHashMap<>();
+    private int ports;
+
+    FakeLog(World world) {
+        this.world = world;
+    }
+
+    Consensus on(World.Host host, int index) {
+        return new Consensus() {
+            private Replica replica;
+
+            @Override
+            public void open(Listener listener) {
+                if (replica != null) {
+                    replica.closed = true;
+                }
+                Replica fresh = new Replica(host, new Seat(index, world.random.nextLong(), ++ports), listener);
+                replica = fresh;
+                host.schedule(
+                        100 * World.MILLI,
+                        () -> fresh.tell(to -> to.opened(fresh.seat, disks.getOrDefault(index, Saved.NONE))));
+            }
+
+            @Override
+            public void start(Group group, List<Seat> voters) {
+                replica.log = logs.computeIfAbsent(group, _ -> new Log(group, voters));
+                replica.log.replicas.add(replica);
+            }
+
+            @Override
+            public void setVoters(List<Seat> voters) {
+                Log log = replica.log;
+                if (log.leader == replica && log.hasMajority(replica, log.voters) && log.hasMajority(replica, voters)) {
+                    log.voters = voters;
+                }
+            }
+
+            @Override
+            public void propose(byte[] entry) {
+                Replica by = replica;
+                world.after(World.MILLI, () -> by.log.append(by, entry));
+            }
+        };
+    }
+
+    private final class Log {
+        final Group group;
+        final List<byte[]> entries = new ArrayList<>();
+        final List<Replica> replicas = new ArrayList<>();
+        List<Seat> voters;
+        Replica leader;
+        long ledAt = world.now;
+
+        Log(Group group, List<Seat> voters) {
+            this.group = group;
+            this.voters = voters;
+            world.after(STEP, this::step);
+        }
+
+        boolean hasMajority(Replica of, List<Seat> seats) {
+            return replicas.stream()
+                            .filter(other -> seats.contains(other.seat) && of.reaches(other))
+                            .count()
+                    > seats.size() / 2;
+        }
+
+        void append(Replica by, byte[] entry) {
+            if (by == leader && hasMajority(by, voters)) {
+                entries.add(entry);
+                replicas.stream().filter(by::reaches).forEach(Replica::store);
+                // Followers learn of the commit at the next step.
+                by.catchUp();
+            }
+        }
+
+        void step() {
+            if (leader != null && hasMajority(leader, voters)) {
+                ledAt = world.now;
+                replicas.stream().filter(leader::reaches).forEach(Replica::catchUp);
+            } else if (world.now - ledAt > ELECTION) {
+                List<Replica> able = replicas.stream()
+                        .filter(one -> voters.contains(one.seat) && hasMajority(one, voters))
+                        .toList();
+                leader = able.isEmpty() ? null : able.get(world.random.nextInt(able.size()));
+            }
+            replicas.stream()
+                    .filter(one -> one != leader && one.standing.leads() && one.host.runs())
+                    .forEach(one -> one.stand(false, one.standing.voters()));
+            if (replicas.stream().anyMatch(one -> !one.closed && !one.host.dead)) {
+                world.after(STEP, this::step);
+            }
+        }
+    }
+
+    private final class Replica {
+        final World.Host host;
+        final Seat seat;
+        final Consensus.Listener listener;
+        Log log;
+        Standing standing = Standing.NONE;
+        int applied;
+        boolean closed;
+
+        Replica(World.Host host, Seat seat, Consensus.Listener listener) {
+            this.host = host;
+            this.seat = seat;
+            this.listener = listener;
+        }
+
+        boolean reaches(Replica other) {
+            return !closed && !other.closed && world.inTouch(host, other.host);
+        }
+
+        void store() {
+            disks.put(
+                    seat.index(),
+                    new Saved(
+                            new Position(log.group.era(), 1, log.entries.size()),
+                            new byte[0],
+                            List.copyOf(log.entries)));
+        }
+
+        void catchUp() {
+            if (applied < log.entries.size()) {
+                store();
+            }
+            while (applied < log.entries.size()) {
+                byte[] entry = log.entries.get(applied++);
+                tell(to -> to.applied(entry));
+            }
+            stand(log.leader == this, log.voters);
+        }
+
+        void stand(boolean leads, List<Seat> voters) {
+            Standing now = new Standing(leads, voters.contains(seat), voters, List.of());
+            if (!now.equals(standing)) {
+                standing = now;
+                tell(to -> to.changed(now));
+            }
+        }
+
+        void tell(Consumer<Consensus.Listener> event) {
+            host.execute(() -> {
+                if (!closed) {
+                    event.accept(listener);
+                }
+            });
+        }
+    }
+}

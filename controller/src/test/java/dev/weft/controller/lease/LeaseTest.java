@@ -1,0 +1,290 @@
+package dev.weft.controller.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.controller.lease.FakeCluster.Member;
+import dev.weft.membership.Codec;
+import dev.weft.membership.Departure;
+import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Report;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What members see. All times are on the fake clock. */
+class LeaseTest {
+    private final FakeCluster cluster = new FakeCluster(1, 3, 3);
+    private final World world = cluster.world;
+    private final Member a = cluster.node("a", "ma");
+    private final Member b = cluster.node("b", "mb");
+    private final Member c = cluster.node("c", "mc");
+
+    @BeforeEach
+    void settle() {
+        cluster.settle();
+        world.run(1_000);
+    }
+
+    @Test
+    void aMemberThatIsCutOffLosesItsLeaseThenIsEvictedThenGivesUpAndRejoins() {
+        long old = a.client.self();
+        long start = world.now;
+        cluster.isolate(a.host);
+
+        world.await(2_650, () -> !a.client.leased());
+        assertThat(b.view().member(old)).isNotNull();
+        world.await(1_000, () -> b.view().member(old) == null && b.isStable());
+        assertThat(world.now - start).isLessThan(3_100 * World.MILLI);
+        assertThat(b.view().describeGone(old)).contains("node a").contains("heard nothing");
+        world.await(2_000, () -> a.expulsions.size() == 1);
+        assertThat(world.now - start).isBetween(3_600 * World.MILLI, 4_200 * World.MILLI);
+
+        world.heal();
+        cluster.settle();
+        assertThat(a.client.self()).isGreaterThan(old);
+    }
+
+    @Test
+    void aMemberThatSpeaksButCannotHearIsEvicted() {
+        long old = a.client.self();
+        cluster.controllers.forEach(controller -> world.cut(controller, a.host));
+        world.await(3_900, () -> b.view().member(old) == null);
+    }
+
+    @Test
+    void aLeaseThatLapsesBrieflyIsRegained() {
+        cluster.controllers.forEach(World.Host::pause);
+        world.await(2_650, () -> !a.client.leased());
+        cluster.controllers.forEach(World.Host::resume);
+        world.run(10_000);
+        assertThat(a.leasesRegained).isEqualTo(1);
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void repeatedStallsShorterThanALeaseEvictNobody() {
+        for (int stall = 0; stall < 20; stall++) {
+            a.host.pause();
+            world.run(1_500);
+            a.host.resume();
+            world.run(20);
+        }
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void whenEverybodyFallsSilentTheControllersAreSlowToBlame() {
+        cluster.members.forEach(member -> cluster.isolate(member.host));
+        world.run(3_000);
+        world.heal();
+        world.run(10_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void aPausedLeaderNeitherEvictsTheHealthyNorShieldsTheDead() {
+        World.Host leader = cluster.leader();
+        long old = a.client.self();
+        leader.pause();
+        a.host.kill();
+        world.await(3_500, () -> b.view().member(old) == null && b.isStable());
+        world.run(20_000);
+        leader.resume();
+        world.run(10_000);
+        assertThat(cluster.status().evictions())
+                .extracting(Departure::incarnation)
+                .containsExactly(old);
+        assertThat(b.leasesRegained).isZero();
+    }
+
+    @Test
+    void aMemberThatCannotReachTheLeaderWorksThroughTheFollowers() {
+        world.separate(a.host, cluster.leader());
+        world.run(2_000);
+        long fence = a.view().fenceEpoch();
+        a.client.condemn(new ThreadId(1, 1), "a test");
+        world.await(1_000, () -> a.view().stableEpoch() > fence);
+        assertThat(a.expulsions).isEmpty();
+    }
+
+    @Test
+    void aCrashOnAControllersHostNeedsNoLeaseWait() {
+        Member d = cluster.node("d", "c1");
+        cluster.settle();
+        assertStableSoonAfterKilling(d, 50);
+    }
+
+    @Test
+    void aNeighbourProvesACrash() {
+        cluster.node("d", "ma");
+        cluster.settle();
+        assertStableSoonAfterKilling(a, 50);
+    }
+
+    @Test
+    void aNodesNextProcessProvesItsCrash() {
+        long old = a.client.self();
+        a.host.kill();
+        world.run(300);
+        Member again = cluster.node("a", "ma");
+        world.await(300, () -> again.client.leased() && again.isStable());
+        assertThat(again.view().describeGone(old)).contains("process died");
+    }
+
+    @Test
+    void brokenAndRefusedConnectionsProveNothing() {
+        long old = a.client.self();
+        a.host.kill();
+        b.client.suspect(old);
+        c.host.resetConnections();
+        assertThat(world.await(3_100, () -> b.view().member(old) == null)).isGreaterThan(2_300);
+        assertThat(c.expulsions).isEmpty();
+    }
+
+    @Test
+    void condemnationsShareAnEpochAndTheirBarrierTakesMilliseconds() {
+        Set<ThreadId> seen = new HashSet<>();
+        long before = b.view().epoch();
+        for (int thread = 0; thread < 100; thread++) {
+            a.client.condemn(new ThreadId(1, thread), "a test");
+        }
+        world.await(10, () -> {
+            seen.addAll(b.view().condemned().keySet());
+            return b.view().stableEpoch() > before;
+        });
+        assertThat(seen).hasSize(100);
+        assertThat(b.view().condemned()).isEmpty();
+        assertThat(b.view().epoch()).isEqualTo(before + 2);
+    }
+
+    @Test
+    void stuckThreadsAreListedBeforeTheBarrierEndsAndLeaveWithTheirMember() {
+        long before = b.view().epoch();
+        ThreadId thread = new ThreadId(1, 1);
+        a.stuck = List.of(new View.Stuck(thread, List.of(-7L)));
+        c.stuck = List.of(new View.Stuck(new ThreadId(1, 2), List.of()));
+        b.client.condemn(thread, "a test");
+        world.await(50, () -> b.view().stableEpoch() > before);
+        assertThat(b.view().stuck()).hasSize(2);
+
+        c.stuck = List.of();
+        c.client.report(c.view().fenceEpoch(), c.stuck);
+        world.await(50, () -> b.view().stuck().equals(a.stuck));
+        a.host.kill();
+        world.await(3_100, () -> b.view().stuck().isEmpty());
+    }
+
+    @Test
+    void aMemberThatDoesNotReportIsEvictedAndItsLeaseWaitedOut() {
+        a.reports = false;
+        b.client.condemn(new ThreadId(1, 1), "a test");
+        world.await(6_500, () -> !a.expulsions.isEmpty());
+        assertThat(a.expulsions.getFirst()).contains("did not stop");
+        assertThat(world.await(3_000, b::isStable)).isGreaterThan(2_300);
+    }
+
+    @Test
+    void aBrokenLinkCostsOneEndWhichStaysOutUntilItIsMended() {
+        world.separate(a.host, b.host);
+        a.client.complain(b.client.self());
+        world.await(500, () -> !b.expulsions.isEmpty());
+        world.run(20_000);
+        assertThat(b.client.self()).isZero();
+        assertThat(b.client.waitingFor()).contains("cannot reach a");
+
+        world.heal();
+        cluster.settle();
+        assertThat(cluster.status().evictions()).hasSize(1);
+    }
+
+    @Test
+    void aNodeInMostComplaintsGoesBeforeAnyClientAndOtherwiseTheClientGoes() {
+        Member client = cluster.client("x", "app");
+        cluster.settle();
+        List.of(b, c, client).forEach(other -> a.client.complain(other.client.self()));
+        world.run(500);
+        cluster.settle();
+        client.client.complain(b.client.self());
+        world.run(500);
+        assertThat(cluster.status().evictions()).extracting(Departure::title).containsExactly("node a", "client x");
+    }
+
+    @Test
+    void aComplaintThatAPauseExplainsIsDropped() {
+        a.host.pause();
+        world.run(2_000);
+        b.client.complain(a.client.self());
+        world.run(100);
+        a.host.resume();
+        world.run(5_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void aSecondLiveProcessWithANodesNameIsRefused() {
+        Member twin = cluster.node("a", "elsewhere");
+        world.await(5_000, () -> twin.refusal != null);
+        assertThat(twin.refusal).contains("node a is already running").contains("another name");
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatThawsAfterItWasReplacedIsRefused() {
+        a.host.pause();
+        Member heir = cluster.node("a", "elsewhere");
+        world.await(4_000, heir.client::leased);
+        a.host.resume();
+        world.await(6_000, () -> a.refusal != null);
+        assertThat(heir.expulsions).isEmpty();
+    }
+
+    @Test
+    void aClientNeedsTheCodeOfSomeNode() {
+        Member stranger = cluster.client("x", "other");
+        world.await(2_000, () -> stranger.refusal != null);
+        assertThat(stranger.refusal).contains("different application code").contains("jars");
+
+        cluster.new Member("d", "md", true, "other");
+        cluster.settle();
+        world.await(100, cluster.client("y", "other").client::leased);
+    }
+
+    @Test
+    void cleanExitsWaitForNoLeaseAndAnIdleClientsForNoBarrier() {
+        Member client = cluster.client("x", "app");
+        cluster.settle();
+        long fence = b.view().fenceEpoch();
+        client.client.leave(false, client.host::kill);
+        assertThat(client.client.leased()).isFalse();
+        world.await(10, () -> client.host.dead && b.view().members().size() == 3);
+        assertThat(b.view().fenceEpoch()).isEqualTo(fence);
+
+        a.client.leave(false, a.host::kill);
+        world.await(50, () -> b.view().stableEpoch() > fence);
+        assertThat(a.expulsions).isEmpty();
+    }
+
+    @Test
+    void shardReportsSurviveTheLossOfTheLeader() {
+        Layout layout = (Layout) a.view().shards();
+        cluster.leader().kill();
+        for (Member member : cluster.members) {
+            for (int shard = 0; shard < layout.count(); shard++) {
+                member.client.place(
+                        Codec.bytes(new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0)));
+            }
+        }
+        world.await(3_000, () -> cluster.status().shardsServed() == layout.count());
+    }
+
+    private void assertStableSoonAfterKilling(Member victim, long millis) {
+        long old = victim.client.self();
+        victim.host.kill();
+        world.await(millis, () -> b.view().member(old) == null && b.isStable());
+        assertThat(b.view().describeGone(old)).contains("process died");
+    }
+}

@@ -1,0 +1,109 @@
+package dev.weft.controller.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.controller.lease.FakeCluster.Member;
+import dev.weft.controller.quorum.Consensus.Saved;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Controllers that restart on old or empty disks. {@link FakeCluster} checks leases and incarnations throughout. */
+class RestartTest {
+    @Test
+    void aRestartedControllerGrantsNothingUntilItHasCaughtUp() {
+        FakeCluster cluster = new FakeCluster(1, 3, 1);
+        Member node = cluster.node("a", "ma");
+        cluster.settle();
+        cluster.controllers.get(0).pause();
+        cluster.restartController(1);
+        cluster.world.await(2_650, () -> !node.client.leased());
+        cluster.world.run(30_000);
+        assertThat(node.client.leased()).isFalse();
+
+        cluster.controllers.get(0).resume();
+        cluster.settle();
+        assertThat(node.view().epoch()).as("no new era was needed").isLessThan(100);
+    }
+
+    @Test
+    void withEveryDiskLostTheControllersGoOnAboveWhatANodeRemembers() {
+        FakeCluster cluster = new FakeCluster(1, 3, 1);
+        for (int index = 0; index < 3; index++) {
+            cluster.restartController(index);
+        }
+        Member forgetful = cluster.node("a", "ma");
+        cluster.settle();
+        Member node = cluster.node("b", "mb");
+        node.floor = 50_000;
+        cluster.world.run(1_000);
+        cluster.settle();
+        assertThat(node.client.self()).isGreaterThan(50_000);
+        assertThat(forgetful.client.self()).isGreaterThan(50_000);
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void overlappingFaultsBreakNoLeaseAndEverybodyReturns(long seed) {
+        int size = seed % 4 == 0 ? 5 : 3;
+        FakeCluster cluster = new FakeCluster(seed, size, 4);
+        World world = cluster.world;
+        RandomGenerator random = world.random;
+        List<Member> nodes = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            nodes.add(cluster.node("n" + index, "m" + index % 3));
+        }
+        cluster.client("x", "app");
+        cluster.settle();
+        Map<Integer, Saved> oldDisks = Map.copyOf(cluster.log.disks);
+
+        for (int fault = 0; fault < 30; fault++) {
+            int index = random.nextInt(size);
+            int number = random.nextInt(nodes.size());
+            Member node = nodes.get(number);
+            World.Host controller = cluster.controllers.get(index);
+            World.Host any = random.nextBoolean() ? controller : node.host;
+            switch (random.nextInt(10)) {
+                case 0 -> cluster.restartController(index);
+                case 1 -> {
+                    cluster.restartController(index);
+                    // Some disk always stays whole, as do the nodes' memories of the epoch.
+                    if (index > 0) {
+                        cluster.log.disks.put(
+                                index, random.nextBoolean() ? Saved.NONE : oldDisks.getOrDefault(index, Saved.NONE));
+                    }
+                }
+                case 2 -> {
+                    node.host.kill();
+                    nodes.set(number, cluster.node("n" + number, "m" + number % 3));
+                    nodes.get(number).floor = Math.max(node.floor, node.view().epoch());
+                }
+                case 3 -> {
+                    any.pause();
+                    world.after(random.nextInt(8_000) * World.MILLI, any::resume);
+                }
+                case 4 -> cluster.isolate(any);
+                case 5 -> world.cut(controller, node.host);
+                case 6 -> any.resetConnections();
+                case 7 ->
+                    node.host.execute(
+                            () -> node.client.complain(nodes.getFirst().client.self()));
+                default -> world.heal();
+            }
+            world.run(random.nextInt(2_500));
+        }
+        world.heal();
+        world.run(8_000);
+        cluster.settle();
+        assertThat(cluster.status().members()).hasSize(5);
+    }
+}

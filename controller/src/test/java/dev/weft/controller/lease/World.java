@@ -153,6 +153,11 @@ final class World {
         }
 
         @Override
+        public Held lock() {
+            return () -> {};
+        }
+
+        @Override
         public long nanoTime() {
             return clockOrigin + (long) (now * clockRate);
         }

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Changes that await the disk, in log order. It makes no object for a record. */
 final class DiskQueue {
+    private static final int KEPT_CAPACITY = 1 << 16;
+
     private long[] positions = new long[64];
     private long[] stamps = new long[64];
     private Replica[] replicas = new Replica[64];
@@ -20,9 +22,7 @@ final class DiskQueue {
     /** The replica is on disk up to the stamp once the log is up to the position. */
     void add(long position, Replica replica, long stamp) {
         if (size == positions.length) {
-            positions = Arrays.copyOf(positions, size * 2);
-            stamps = Arrays.copyOf(stamps, size * 2);
-            replicas = Arrays.copyOf(replicas, size * 2);
+            resize(size * 2);
         }
         positions[size] = position;
         stamps[size] = stamp;
@@ -46,6 +46,9 @@ final class DiskQueue {
         System.arraycopy(stamps, done, stamps, 0, size);
         System.arraycopy(replicas, done, replicas, 0, size);
         Arrays.fill(replicas, size, size + done, null);
+        if (positions.length > KEPT_CAPACITY && size < KEPT_CAPACITY / 4) {
+            resize(KEPT_CAPACITY); // a stall is over
+        }
         for (int i = 0; i < risen.size(); i++) {
             risen.get(i).announceDurable();
         }
@@ -53,5 +56,11 @@ final class DiskQueue {
         while (!tasks.isEmpty() && tasks.getFirst().position <= position) {
             tasks.removeFirst().action.run();
         }
+    }
+
+    private void resize(int capacity) {
+        positions = Arrays.copyOf(positions, capacity);
+        stamps = Arrays.copyOf(stamps, capacity);
+        replicas = Arrays.copyOf(replicas, capacity);
     }
 }

@@ -23,6 +23,9 @@ import java.util.Objects;
 
 /** One process: a real replicator and store, over a fake loop, links, membership and disk. */
 final class FakeNode implements Loop, Links, Membership {
+    /** In place of an incarnation. */
+    static final long CONTROLLERS = 0;
+
     final String name;
     final String machine;
     final MemoryDisk disk;
@@ -181,7 +184,7 @@ final class FakeNode implements Loop, Links, Membership {
     @Override
     public void place(byte[] report) {
         long from = self;
-        stream(new Route(0, Lane.OPERATIONS)).add(() -> controllers.report(from, report));
+        stream(new Route(CONTROLLERS, Lane.OPERATIONS)).add(() -> controllers.report(from, report));
     }
 
     @Override

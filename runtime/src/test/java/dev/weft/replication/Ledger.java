@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
+import dev.weft.placement.Layout;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,6 +69,9 @@ final class Ledger {
         assertThat(terms.put(number, started))
                 .as("shard %d served term %d twice", shard, number)
                 .isNull();
+        assertThat(node.view().stableEpoch())
+                .isGreaterThanOrEqualTo(
+                        ((Layout) node.view().shards()).entry(shard).fence());
         if (waived) {
             return;
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.link.Links;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
 import dev.weft.store.MemoryDisk;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,7 +95,39 @@ class ScenariosTest {
     }
 
     @Test
-    void aStalledDiskStopsNeitherSavesNorFillsMemory() {
+    void aLeavingVoterSavesNothingAloneOnceItsMoveIsReported() {
+        Cluster cluster = running(4, 1);
+        FakeNode primary = cluster.primary(0);
+        FakeNode leaving = cluster.nodes.get(backup(cluster, 0));
+        primary.stallLinks(FakeNode.CONTROLLERS, 1_000 * MILLI);
+        cluster.controllers.placer.drain(leaving.name, true);
+        cluster.controllers.commit();
+        cluster.time.run(500 * MILLI);
+        cluster.nodes.stream()
+                .filter(node -> !node.equals(leaving))
+                .forEach(node -> primary.stallLinks(node.self(), 10_000 * MILLI));
+        cluster.await("the move", () -> cluster.controllers.placer.drained(leaving.name));
+        cluster.crash(primary(cluster), 0);
+        cluster.await("failover", () -> cluster.served(0));
+        cluster.ledgers.getFirst().checkContents(cluster.primary(0));
+    }
+
+    @Test
+    void aHandOverThatHangsRaisesTheGeneration() {
+        Cluster cluster = running(3, 1);
+        FakeNode giver = cluster.primary(0);
+        cluster.controllers.placer.drain(giver.name, true);
+        cluster.controllers.commit();
+        cluster.await("the hand-over", () -> cluster.entry(0).giver() != Node.NONE);
+        giver.stallLinks(cluster.primary(0).self(), 8_000 * MILLI);
+        assertThat(cluster.time.runUntil(() -> cluster.served(0), 4_000 * MILLI))
+                .isTrue();
+        assertThat(cluster.entry(0).generation()).isEqualTo(1);
+        cluster.settleAndCheck();
+    }
+
+    @Test
+    void aStalledDiskNeitherStopsSavesNorFillsMemory() {
         for (boolean ofPrimary : new boolean[] {true, false}) {
             Cluster cluster = running(3, 1);
             cluster.valueBytes = 1000;

@@ -53,15 +53,9 @@ final class ClassFiles {
                 && access.name().equalsString(field.getName());
     }
 
-    /** Whether only constructors assign the field. The weaver takes {@code final} off a shared class's fields. */
+    /** Whether only constructors assign the field.   */
     static boolean isEffectivelyFinal(Field field) {
-        ClassModel own = maybeOf(field.getDeclaringClass());
-        if (own == null) {
-            return Modifier.isFinal(field.getModifiers());
-        }
-        if (own.fields().stream()
-                .anyMatch(declared -> declared.fieldName().equalsString(field.getName())
-                        && Modifier.isFinal(declared.flags().flagsMask()))) {
+        if (Modifier.isFinal(field.getModifiers())) {
             return true;
         }
         return Modifier.isPrivate(field.getModifiers())

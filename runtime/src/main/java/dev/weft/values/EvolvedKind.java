@@ -33,7 +33,7 @@ final class EvolvedKind extends Kind {
     private final List<Entry> savedReferences;
     private final Set<String> carried = new HashSet<>();
     private final List<Slot> retyped = new ArrayList<>();
-    private final List<Consumer<Object>> initialisers = new ArrayList<>();
+    private final List<Consumer<Node>> initialisers = new ArrayList<>();
 
     /** For a saved field, the added field that may be the same one under a new name. */
     private final Map<String, String> lookalikes = new HashMap<>();
@@ -64,7 +64,7 @@ final class EvolvedKind extends Kind {
             for (String name : added.keySet()) {
                 Slot slot = Objects.requireNonNull(today.slots.get(name));
                 if (slot.field.equals(field)) {
-                    initialisers.add(Initialisers.of(slot));
+                    Initialisers.ofAdded(field).ifPresent(initialisers::add);
                 }
             }
         }
@@ -159,11 +159,12 @@ final class EvolvedKind extends Kind {
 
     @Override
     void settle(Node node) {
-        today.settle(node);
+        today.settleBase(node);
         for (Slot slot : retyped) {
             Conversions.checkContents(slot.get(node.value), slot.field);
         }
-        initialisers.forEach(initialiser -> initialiser.accept(node.value));
+        initialisers.forEach(initialiser -> initialiser.accept(node));
+        today.initialiseTransients(node);
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.weft.values;
 import dev.weft.RefusedError;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +21,8 @@ import org.jspecify.annotations.Nullable;
  * a field with its saved self by writing each alone; equal bytes also pair up the objects below them, one to one.
  */
 final class FieldState {
-    private static final ClassValue<Map<Field, Boolean>> FIXED = new ClassValue<>() {
-        @Override
-        protected Map<Field, Boolean> computeValue(Class<?> type) {
-            return new ConcurrentHashMap<>();
-        }
-    };
-
     private final Kinds kinds;
-    private final Values.References references;
+    private final List<BodyField> all;
     private final ObjectKind kind;
     private final Object body;
     private final byte[] state;
@@ -49,15 +40,15 @@ final class FieldState {
         }
     }
 
-    FieldState(Kinds kinds, Values.References references, Object body, byte[] state) {
+    FieldState(Kinds kinds, List<BodyField> all, Object body, byte[] state) {
         this.kinds = kinds;
-        this.references = references;
+        this.all = all;
         this.kind = kinds.ofBody(body.getClass());
         this.body = body;
         this.state = state;
         this.saved = kind.scratch();
         GraphReader reader = new GraphReader(kinds, new In(state));
-        reader.readBody(saved, null);
+        reader.readScratch(saved, body, null);
         savedObjects = reader.objects();
     }
 
@@ -68,8 +59,9 @@ final class FieldState {
     Object merge(long fields) {
         Set<Object> values = identitySet();
         Set<Object> reached = identitySet();
-        for (Slot slot : kind.slots.values()) {
-            if (isIn(slot, fields)) {
+        for (BodyField field : all) {
+            Slot slot = field.slot;
+            if (field.isIn(fields)) {
                 slot.copy(body, saved);
                 if (slot.isReference()) {
                     values.add(slot.get(body));
@@ -79,11 +71,12 @@ final class FieldState {
                 }
             }
         }
-        for (Slot slot : kind.references) {
-            if (!reached.isEmpty() && !isIn(slot, fields)) {
+        for (BodyField field : all) {
+            Slot slot = field.slot;
+            if (slot.isReference() && !reached.isEmpty() && !field.isIn(fields)) {
                 Image live = image(slot.get(body));
                 if (live.objects.stream().anyMatch(reached::contains)
-                        && ((values.contains(slot.get(body)) && isFixed(slot))
+                        && ((values.contains(slot.get(body)) && field.isFixed())
                                 || live.matches(image(slot.get(saved))))) {
                     slot.copy(body, saved);
                 }
@@ -98,35 +91,41 @@ final class FieldState {
             numbers.put(savedObjects.get(i), i);
         }
         Pairs pairs = new Pairs();
-        Map<Slot, List<Image>> changed = new LinkedHashMap<>();
-        for (Slot slot : kind.references) {
+        Map<BodyField, List<Image>> changed = new LinkedHashMap<>();
+        for (BodyField field : all) {
+            Slot slot = field.slot;
+            if (!slot.isReference()) {
+                continue;
+            }
             Image then = image(slot.get(saved));
             Image now = image(slot.get(body));
             if (!now.matches(then) || !pairs.addAll(then.objects, now.objects)) {
-                changed.put(slot, List.of(then, now));
+                changed.put(field, List.of(then, now));
             }
         }
         // Kept fields go first: what they share with others must not be refilled.
         for (boolean kept : new boolean[] {true, false}) {
-            for (Slot slot : changed.keySet()) {
-                if (isIn(slot, keep) == kept && isFixed(slot)) {
+            for (BodyField field : changed.keySet()) {
+                Slot slot = field.slot;
+                if (field.isIn(keep) == kept && field.isFixed()) {
                     pairs.addThroughFinalFields(slot.get(saved), slot.get(body), !kept);
                 }
             }
         }
 
         Object restored = kind.scratch();
-        new GraphReader(kinds, new In(state)).readBody(restored, pairs.reuse);
+        new GraphReader(kinds, new In(state)).readScratch(restored, body, pairs.reuse);
         long replaced = 0;
-        for (Slot slot : kind.slots.values()) {
-            List<Image> images = changed.get(slot);
-            if (!isIn(slot, keep) && (images != null || !slot.isReference())) {
+        for (BodyField field : all) {
+            Slot slot = field.slot;
+            List<Image> images = changed.get(field);
+            if (!field.isIn(keep) && (images != null || !slot.isReference())) {
                 slot.copy(restored, body);
                 if (images != null
                         && images.stream()
                                 .flatMap(image -> image.objects.stream())
                                 .anyMatch(pairs::isLost)) {
-                    replaced |= bit(slot);
+                    replaced |= field.bit;
                 }
             }
         }
@@ -207,18 +206,6 @@ final class FieldState {
 
     private boolean isMutable(Object object) {
         return !kinds.of(object.getClass()).is(Kind.IMMUTABLE);
-    }
-
-    private boolean isFixed(Slot slot) {
-        return FIXED.get(body.getClass()).computeIfAbsent(slot.field, ClassFiles::isEffectivelyFinal);
-    }
-
-    private long bit(Slot slot) {
-        return 1L << references.bit(slot.field);
-    }
-
-    private boolean isIn(Slot slot, long fields) {
-        return (fields & bit(slot)) != 0;
     }
 
     private static Set<Object> identitySet() {

@@ -35,6 +35,7 @@ final class GraphReader {
     private long tablePlaces;
     private long queuePlaces;
     private @Nullable Object body;
+    private @Nullable Object live;
     private @Nullable Reuse reuse;
 
     /** The objects that today's classes can reach. Worked out only if a removed field holds an object. */
@@ -66,9 +67,15 @@ final class GraphReader {
         return roots;
     }
 
-    void readBody(Object blank, @Nullable Reuse inUse) {
-        body = blank;
+    /** Reads into a scratch copy of a live body. Without {@code inUse}, what is read is only there to be looked at. */
+    void readScratch(Object scratch, Object liveBody, @Nullable Reuse inUse) {
+        live = liveBody;
         reuse = inUse;
+        readBody(scratch);
+    }
+
+    void readBody(Object blank) {
+        body = blank;
         @Nullable Object[] roots = readValues();
         if (roots.length != 1 || roots[0] != blank || in.remaining() > 0) {
             throw new IllegalArgumentException("malformed input: not the state of a shared object");
@@ -172,6 +179,10 @@ final class GraphReader {
         Node node = new Node(parent, kind, inUse == null ? value : inUse, parts);
         node.head = head;
         node.leftAlone = reuse != null && inUse != null && !reuse.refill.get(number);
+        node.isNew = live == null || (reuse != null && inUse == null && number > 0);
+        if (live != null && number == 0) {
+            node.self = live;
+        }
         objects.add(node.value);
         parent.parts[part] = node.value;
         return node;

@@ -85,6 +85,9 @@ final class GraphWriter {
             out.u8(flag ? Tag.TRUE : Tag.FALSE);
         } else {
             Kind kind = kinds.of(value.getClass()).forValue(value);
+            if (kind instanceof ObjectKind object && object.mayBeSentinel) {
+                kind = kinds.constants.kindOf(value, kind, top);
+            }
             int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
             if (number >= 0) {
                 out.u8(Tag.SAME_OBJECT).varint(number);

@@ -18,31 +18,43 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the initialiser of a field that was added to a class, and nothing else of the constructor, which has had its
+ * Runs the initialiser of a field that is transient or was added, and nothing else of the constructor, which has had its
  * effect once already. javac copies an initialiser into each constructor as {@code this.field = expression}; that
  * expression is cut out into a method of its own.
  */
 final class Initialisers {
     private Initialisers() {}
 
-    /** Does nothing to a field that has no initialiser, or that gets its value from a constructor's arguments. */
-    static Consumer<Object> of(Slot slot) {
-        MethodHandle expression = maybeExpression(slot.field);
-        return owner -> {
+    /** Empty if the field has no initialiser, or gets its value from a constructor's arguments. */
+    static Optional<Consumer<Node>> ofAdded(Field field) {
+        return Optional.ofNullable(maybeExpression(field)).map(expression -> assignment(new Slot(field), expression));
+    }
+
+    /** A transient field whose initialiser cannot run alone keeps its default, as in Java's own serialisation. */
+    static Optional<Consumer<Node>> ofTransient(Field field) {
+        try {
+            return ofAdded(field);
+        } catch (Unfit e) {
+            return Optional.empty();
+        }
+    }
+
+    private static Consumer<Node> assignment(Slot slot, MethodHandle expression) {
+        return node -> {
             try {
-                if (expression != null) {
-                    slot.set(owner, expression.invoke(owner));
-                }
+                slot.set(node.value, expression.invoke(node.self));
             } catch (Error e) {
                 throw e;
             } catch (Throwable e) {
-                throw new Unfit("the initialiser of the new field " + Refusals.name(slot.field) + " threw " + e, e);
+                throw new Unfit("the initialiser of " + Refusals.name(slot.field) + " threw " + e, e);
             }
         };
     }
@@ -116,7 +128,7 @@ final class Initialisers {
     }
 
     private static MethodHandle define(List<CodeElement> statement, Field field) {
-        if (statement.stream().anyMatch(element -> needsItsClass(element, field.getDeclaringClass()))) {
+        if (statement.stream().anyMatch(element -> needsItsClass(element, field))) {
             throw cannotRunAlone(field, null);
         }
         try {
@@ -133,10 +145,12 @@ final class Initialisers {
     }
 
     /** A lambda made elsewhere could not be saved, and a shared object cannot be called while it is being loaded. */
-    private static boolean needsItsClass(CodeElement element, Class<?> owner) {
+    private static boolean needsItsClass(CodeElement element, Field field) {
+        Class<?> owner = field.getDeclaringClass();
         return switch (element) {
             case InvokeDynamicInstruction site ->
-                site.bootstrapMethod().owner().displayName().equals(LambdaMetafactory.class.getSimpleName());
+                !Modifier.isTransient(field.getModifiers())
+                        && site.bootstrapMethod().owner().displayName().equals(LambdaMetafactory.class.getSimpleName());
             case InvokeInstruction call ->
                 owner.isAnnotationPresent(Shared.class)
                         && call.opcode() != Opcode.INVOKESTATIC

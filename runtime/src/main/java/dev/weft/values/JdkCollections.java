@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -54,7 +53,12 @@ final class JdkCollections {
             case "Vector" -> new CollectionKind(name, REFILLABLE, Vector::new);
             case "Stack" -> new CollectionKind(name, REFILLABLE, Stack::new);
             case "IdentityHashMap" ->
-                new CollectionKind(name, REFILLABLE, IdentityHashMap::new) {
+                new CollectionKind(name, REFILLABLE) {
+                    @Override
+                    Object create(In head, int parts, GraphReader reader) {
+                        return reader.kinds.references.identityMap();
+                    }
+
                     @Override
                     @Nullable
                     Object[] write(Object value, GraphWriter writer) {

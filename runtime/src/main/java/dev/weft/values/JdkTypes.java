@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSequentialList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Hashtable;
@@ -14,7 +15,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.Vector;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /**
  * The allow-list: the JDK classes that are ever instantiated, besides enums and throwables. Kinds are made when first
@@ -83,10 +83,18 @@ final class JdkTypes {
                     return face.getName();
                 }
             }
-        } else if (Logger.class.isAssignableFrom(type)) {
-            return Logger.class.getName();
+        } else if (isLogger(type)) {
+            return JdkValues.LOGGER;
         }
         return type.getName();
+    }
+
+    /** By name, since the application may bring its own SLF4J. */
+    private static boolean isLogger(@Nullable Class<?> type) {
+        return type != null
+                && (type.getName().equals(JdkValues.LOGGER)
+                        || isLogger(type.getSuperclass())
+                        || Arrays.stream(type.getInterfaces()).anyMatch(JdkTypes::isLogger));
     }
 
     static @Nullable Kind maybeKind(String name) {

@@ -24,12 +24,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Numbers, names and other JDK classes that have no parts. */
 @SuppressWarnings({"JavaUtilDate", "JdkObsolete"})
 final class JdkValues {
+    static final String LOGGER = "org.slf4j.Logger";
+
     private JdkValues() {}
 
     static @Nullable Kind maybeKind(String name) {
@@ -66,7 +66,11 @@ final class JdkValues {
             case "java.nio.file.Path" -> text(name, JdkValues::pathName, Path::of);
             case "java.nio.charset.Charset" -> text(name, Charset::name, Charset::forName);
             case "java.util.Currency" -> text(name, Currency::getCurrencyCode, Currency::getInstance);
-            case "org.slf4j.Logger" -> text(name, Logger::getName, LoggerFactory::getLogger);
+            case LOGGER ->
+                value(
+                        name,
+                        (v, w) -> w.text((String) call(w.kinds.classNamed(LOGGER), "getName", v)),
+                        (in, r) -> call(r.kinds.classNamed(LOGGER + "Factory"), "getLogger", null, Text.read(in)));
             case "java.util.Locale" -> value(name, JdkValues::writeLocale, (in, r) -> readLocale(in));
             case "java.util.regex.Pattern" ->
                 value(
@@ -134,6 +138,16 @@ final class JdkValues {
 
     private static <T> Kind text(String name, Function<T, String> print, Function<String, T> parse) {
         return JdkKind.<T>value(name, (v, w) -> w.text(print.apply(v)), (in, r) -> parse.apply(Text.read(in)));
+    }
+
+    private static Object call(Class<?> owner, String method, @Nullable Object target, String... arguments) {
+        try {
+            Class<?>[] types =
+                    Collections.nCopies(arguments.length, String.class).toArray(new Class<?>[0]);
+            return owner.getMethod(method, types).invoke(target, (Object[]) arguments);
+        } catch (ReflectiveOperationException e) {
+            throw Internals.unchecked(e);
+        }
     }
 
     private static Kind constant(String name, Object only) {

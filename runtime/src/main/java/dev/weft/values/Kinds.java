@@ -5,11 +5,13 @@ import dev.weft.Shared;
 import dev.weft.values.Layout.Form;
 import dev.weft.wire.In;
 import java.lang.reflect.Method;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Kinds {
     final Descriptor.Cache descriptors = new Descriptor.Cache();
+    final Values.References references;
+    final Constants constants = new Constants(this);
     private final ClassLoader loader;
+
+    /** False if the application's loader reaches the runtime's libraries only as a last resort. */
+    private final boolean sharesClassPath;
+
     private final Kind sharedObjects;
     private final Kind threads;
     private final Map<String, Class<?>> classes = new ConcurrentHashMap<>();
@@ -46,6 +54,9 @@ final class Kinds {
 
     Kinds(ClassLoader loader, Values.References references) {
         this.loader = loader;
+        this.references = references;
+        this.sharesClassPath = Stream.iterate(loader, Objects::nonNull, ClassLoader::getParent)
+                .anyMatch(level -> level == Kinds.class.getClassLoader());
         sharedObjects = new ReferenceKind(ReferenceKind.SHARED, references);
         threads = new ReferenceKind(ReferenceKind.THREAD, references);
     }
@@ -82,7 +93,8 @@ final class Kinds {
         if (type.isHidden()) {
             return objectKind(type, Internals.isJdk(type) ? JdkLambdas.layout(type) : Lambdas.layout(type, this));
         }
-        Kind own = maybeJdkKind(JdkTypes.nameOf(type));
+        Kind own = maybeJdkKind(
+                JdkTypes.nameOf(type == references.identityMap().getClass() ? IdentityHashMap.class : type));
         if (own != null) {
             return own;
         }
@@ -123,6 +135,7 @@ final class Kinds {
                 switch (name) {
                     case ReferenceKind.SHARED -> sharedObjects;
                     case ReferenceKind.THREAD -> threads;
+                    case Constants.NAME -> constants.reader();
                     default -> maybeJdkKind(name);
                 };
             case ENUM, ARRAY -> of(classNamed(name));
@@ -175,10 +188,11 @@ final class Kinds {
         return type;
     }
 
-    static boolean isApplication(Class<?> type) {
+    boolean isApplication(Class<?> type) {
         boolean runtime = type.getName().startsWith("dev.weft.")
                 && type.getProtectionDomain() == Kinds.class.getProtectionDomain();
-        return !runtime && !Internals.isJdk(type);
+        boolean runtimeLibrary = !sharesClassPath && type.getClassLoader() == Kinds.class.getClassLoader();
+        return !runtime && !runtimeLibrary && !Internals.isJdk(type);
     }
 
     /** Stands for a class whose values each decide how, or that they cannot be, written. */

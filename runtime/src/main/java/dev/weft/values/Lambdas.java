@@ -91,7 +91,7 @@ final class Lambdas {
     static Layout layout(Class<?> type, Kinds kinds) {
         SerializedLambda lambda = describe(type);
         Class<?> host = kinds.classNamed(lambda.getCapturingClass().replace('/', '.'));
-        if (!Kinds.isApplication(host)) {
+        if (!kinds.isApplication(host)) {
             throw Refusals.of(type);
         }
         Class<?> face = kinds.classNamed(lambda.getFunctionalInterfaceClass().replace('/', '.'));
@@ -184,7 +184,7 @@ final class Lambdas {
     static Class<?> link(Layout saved, Kinds kinds) {
         Site site = Site.parse(saved.origin());
         Class<?> host = kinds.classNamed(saved.name());
-        if (!Kinds.isApplication(host)) {
+        if (!kinds.isApplication(host)) {
             throw changed(host, site, null);
         }
         try {
@@ -230,7 +230,7 @@ final class Lambdas {
             throws ReflectiveOperationException {
         Class<?> host = lookup.lookupClass();
         Class<?> owner = kinds.classNamed(site.bodyOwner);
-        if (!Kinds.isApplication(owner)) {
+        if (!kinds.isApplication(owner)) {
             owner = referencedOwner(host, owner, site, kinds);
         }
         String name = bodyName(host, site);

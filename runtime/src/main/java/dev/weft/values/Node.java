@@ -31,10 +31,17 @@ final class Node {
     /** The value is in use and already right, so its parts are only passed over. */
     boolean leftAlone;
 
+    /** Whether the value is new and will be used, so that its transient fields need their initialisers. */
+    boolean isNew;
+
+    /** What {@code this} means in an initialiser: the value, unless that is a scratch copy of a body. */
+    Object self;
+
     Node(@Nullable Node parent, Kind kind, Object value, @Nullable Object[] parts) {
         this.parent = parent;
         this.kind = kind;
         this.value = value;
+        this.self = value;
         this.parts = parts;
         this.index = parent == null ? 0 : parent.begun - 1;
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ final class ObjectKind extends Kind {
     final SortedMap<String, Slot> slots;
 
     final Slot[] references;
+    final boolean mayBeSentinel;
+    private final List<Consumer<Node>> transients;
     private final Slot[] primitives;
     private final boolean isBody;
     private final Supplier<Object> blanks;
@@ -33,8 +36,14 @@ final class ObjectKind extends Kind {
     /** What the last state of this class took; a hint, raced on purpose. */
     int lastSize = 64;
 
-    private ObjectKind(Class<?> type, Layout layout, SortedMap<String, Slot> slots, @Nullable Base base) {
-        super(layout, traits(type, slots.values(), base));
+    private ObjectKind(
+            Class<?> type,
+            Layout layout,
+            SortedMap<String, Slot> slots,
+            @Nullable Base base,
+            List<Consumer<Node>> transients) {
+        super(layout, traits(type, slots.values(), base) | (transients.isEmpty() ? 0 : SETTLES));
+        this.transients = transients;
         this.type = type;
         this.base = base;
         this.slots = slots;
@@ -46,6 +55,7 @@ final class ObjectKind extends Kind {
         references = wide.toArray(new Slot[0]);
         primitives = flat.toArray(new Slot[0]);
         isBody = layout.form() == Layout.Form.BODY;
+        mayBeSentinel = base == null && Constants.mayBeSentinel(type, slots.values());
         blanks = Internals.blanks(type);
         quirk = Quirk.maybeOf(type, references);
     }
@@ -56,12 +66,15 @@ final class ObjectKind extends Kind {
         }
         boolean transientToo = naming.form() == Layout.Form.OBJECT && Quirk.serialisesItself(type);
         List<Field> fields = new ArrayList<>();
+        List<Consumer<Node>> transients = new ArrayList<>();
         Map<String, Integer> uses = new HashMap<>();
         for (Field field : Internals.fields(type)) {
             boolean inJdk = Internals.isJdk(field.getDeclaringClass());
             if (Modifier.isTransient(field.getModifiers()) ? transientToo && !inJdk : base == null || !inJdk) {
                 fields.add(field);
                 uses.put(field.getName(), uses.getOrDefault(field.getName(), 0) + 1);
+            } else if (!inJdk && !field.isSynthetic()) {
+                Initialisers.ofTransient(field).ifPresent(transients::add);
             }
         }
         SortedMap<String, Slot> slots = new TreeMap<>();
@@ -79,7 +92,11 @@ final class ObjectKind extends Kind {
         }
         String baseName = base == null ? "" : base.kind.layout.name();
         return new ObjectKind(
-                type, new Layout(naming.form(), naming.name(), naming.origin(), baseName, entries), slots, base);
+                type,
+                new Layout(naming.form(), naming.name(), naming.origin(), baseName, entries),
+                slots,
+                base,
+                transients);
     }
 
     private static int traits(Class<?> type, Collection<Slot> slots, @Nullable Base base) {
@@ -178,8 +195,19 @@ final class ObjectKind extends Kind {
 
     @Override
     void settle(Node node) {
-        if (base != null) {
+        settleBase(node);
+        initialiseTransients(node);
+    }
+
+    void settleBase(Node node) {
+        if (base != null && base.kind.is(SETTLES)) {
             base.settle(node);
+        }
+    }
+
+    void initialiseTransients(Node node) {
+        if (node.isNew) {
+            transients.forEach(initialiser -> initialiser.accept(node));
         }
     }
 

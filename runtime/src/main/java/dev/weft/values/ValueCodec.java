@@ -3,6 +3,7 @@ package dev.weft.values;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ConcurrentModificationException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Values}. One instance serves one application. */
@@ -19,19 +20,26 @@ public final class ValueCodec implements Values {
     private static final int MAX_SIZE_HINT = 1 << 12;
 
     private final Kinds kinds;
-    private final References references;
 
     private final ClassValue<Boolean> concurrent = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
             return JdkTypes.isConcurrent(type)
-                    || (Kinds.isApplication(type) && kinds.of(type).is(Kind.CONCURRENT));
+                    || (kinds.isApplication(type) && kinds.of(type).is(Kind.CONCURRENT));
+        }
+    };
+
+    private final ClassValue<List<BodyField>> bodyFields = new ClassValue<>() {
+        @Override
+        protected List<BodyField> computeValue(Class<?> type) {
+            return kinds.ofBody(type).slots.values().stream()
+                    .map(slot -> new BodyField(slot, kinds.references.bit(slot.field)))
+                    .toList();
         }
     };
 
     public ValueCodec(ClassLoader loader, References references) {
         this.kinds = new Kinds(loader, references);
-        this.references = references;
     }
 
     @Override
@@ -65,26 +73,26 @@ public final class ValueCodec implements Values {
 
     @Override
     public void load(Object body, byte[] state) {
-        new GraphReader(kinds, new In(state)).readBody(body, null);
+        new GraphReader(kinds, new In(state)).readBody(body);
     }
 
     @Override
     public byte[] saveFields(Object body, byte[] base, long fields) {
-        return save(new FieldState(kinds, references, body, base).merge(fields));
+        return save(new FieldState(kinds, bodyFields.get(body.getClass()), body, base).merge(fields));
     }
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
-        return new FieldState(kinds, references, body, state).restore(keep);
+        return new FieldState(kinds, bodyFields.get(body.getClass()), body, state).restore(keep);
     }
 
     @Override
     public long concurrentFields(Object body) {
         long fields = 0;
-        for (Slot slot : kinds.ofBody(body.getClass()).references) {
-            Object value = slot.get(body);
+        for (BodyField field : bodyFields.get(body.getClass())) {
+            Object value = field.slot.isReference() ? field.slot.get(body) : null;
             if (value != null && concurrent.get(value.getClass())) {
-                fields |= 1L << references.bit(slot.field);
+                fields |= field.bit;
             }
         }
         return fields;

@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns application values into bytes and back. Safe for many threads. */
@@ -39,5 +40,10 @@ public interface Values {
 
         /** The bit of {@link dev.weft.thread.Frame#written} that stands for this field of a shared class. */
         int bit(java.lang.reflect.Field field);
+
+        /** An empty IdentityHashMap, of a subclass if handles to one shared object need to be made one key. */
+        default IdentityHashMap<Object, Object> identityMap() {
+            return new IdentityHashMap<>();
+        }
     }
 }

@@ -41,7 +41,9 @@ class GraphTest {
 
     static final class Child extends Parent {
         final int id;
-        transient String cache = "warm";
+        transient String cache;
+        transient Supplier<Integer> doubled = () -> 2 * parentId();
+        final transient List<String> scratch = new ArrayList<>();
         boolean z = true;
         byte b = -1;
         char c = '\uffff';
@@ -70,10 +72,17 @@ class GraphTest {
     @Test
     void fieldsAreCopiedAndNoConstructorRuns() {
         Child child = new Child(2);
+        child.cache = "warm";
+        child.scratch.add("note");
         Child copy = codecs.copy(child);
-        assertThat(copy).usingRecursiveComparison().ignoringFields("cache").isEqualTo(child);
+        assertThat(copy)
+                .usingRecursiveComparison()
+                .ignoringFields("cache", "doubled", "scratch")
+                .isEqualTo(child);
         assertThat(List.of(copy.parentId(), copy.id)).containsExactly(1, 2);
         assertThat(copy.cache).isNull();
+        assertThat(copy.scratch).isEmpty();
+        assertThat(copy.doubled.get()).isEqualTo(2);
         assertThat(codecs.copy(child.new Inner()).outerId()).isEqualTo(2);
         assertThat(codecs.copy(new Cents(3)).amount()).isEqualTo(300);
     }
@@ -222,6 +231,30 @@ class GraphTest {
     @Test
     void aClassThatSerialisesItsOwnTransientFieldsIsNotEmptied() {
         assertThat(codecs.copy(new Bag()).items).containsExactly("a");
+    }
+
+    static final class Cell {
+        static final Object EMPTY = new Object();
+        static final Link SCRATCH = new Link();
+        final List<Object> contents = new ArrayList<>(List.of(EMPTY, Phase.IDLE, SCRATCH, new Object()));
+    }
+
+    static final class Phase {
+        static final Phase IDLE = new Phase("idle");
+        final String name;
+
+        Phase(String name) {
+            this.name = name;
+        }
+    }
+
+    @Test
+    void aSentinelIsStillItselfButAMutableConstantIsCopied() {
+        List<Object> copy = codecs.copy(new Cell()).contents;
+        assertThat(copy.get(0)).isSameAs(Cell.EMPTY);
+        assertThat(copy.get(1)).isSameAs(Phase.IDLE);
+        assertThat(copy.get(2)).isInstanceOf(Link.class).isNotSameAs(Cell.SCRATCH);
+        assertThat(copy.get(3)).isNotSameAs(Cell.EMPTY);
     }
 
     static final class Overdrawn extends Exception {

@@ -1,0 +1,112 @@
+package dev.weft.values;
+
+import dev.weft.wire.In;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sentinels such as {@code static final Object NONE = new Object()}. Code compares them with {@code ==}, which a copy
+ * would fail, so they travel as the name of their field. Only an object with no state to lose is treated so, and only
+ * if its own class or the class that holds it declares the field.
+ */
+final class Constants {
+    static final String NAME = "=";
+
+    /** A field may hold a sentinel inside a collection or two. */
+    private static final int HOLDER_DISTANCE = 4;
+
+    private final Kinds kinds;
+
+    private final ClassValue<IdentityHashMap<Object, Kind>> declared = new ClassValue<>() {
+        @Override
+        protected IdentityHashMap<Object, Kind> computeValue(Class<?> type) {
+            IdentityHashMap<Object, Kind> constants = new IdentityHashMap<>();
+            for (Class<?> level = type; kinds.isApplication(level); level = level.getSuperclass()) {
+                for (Field field : level.getDeclaredFields()) {
+                    Object value = maybeSentinel(field);
+                    if (value != null) {
+                        constants.putIfAbsent(value, kind(field));
+                    }
+                }
+            }
+            return constants;
+        }
+    };
+
+    Constants(Kinds kinds) {
+        this.kinds = kinds;
+    }
+
+    /** Whether objects of this class are told apart by identity alone, and cannot change. */
+    static boolean mayBeSentinel(Class<?> type, Collection<Slot> slots) {
+        try {
+            return (type == Object.class || !Internals.isJdk(type))
+                    && slots.stream().allMatch(slot -> Modifier.isFinal(slot.field.getModifiers()))
+                    && type.getMethod("equals", Object.class).getDeclaringClass() == Object.class;
+        } catch (NoSuchMethodException e) {
+            throw Internals.unchecked(e);
+        }
+    }
+
+    /** The kind that writes the value as a name, or else {@code plain}. */
+    Kind kindOf(Object value, Kind plain, Node parent) {
+        Kind named = declared.get(value.getClass()).get(value);
+        Node holder = parent;
+        for (int i = 0; named == null && holder != null && i < HOLDER_DISTANCE; i++, holder = holder.parent) {
+            IdentityHashMap<Object, Kind> constants = declared.get(holder.value.getClass());
+            named = constants.isEmpty() ? null : constants.get(value);
+        }
+        return named == null ? plain : named;
+    }
+
+    private @Nullable Object maybeSentinel(Field field) {
+        int required = Modifier.STATIC | Modifier.FINAL;
+        if ((field.getModifiers() & required) != required || field.getType().isPrimitive() || field.isSynthetic()) {
+            return null;
+        }
+        Object value;
+        try {
+            value = Internals.LOOKUP.unreflectGetter(field).invoke();
+        } catch (Throwable e) {
+            throw Internals.unchecked(e);
+        }
+        if (value == null || !(kinds.of(value.getClass()) instanceof ObjectKind kind && kind.mayBeSentinel)) {
+            return null;
+        }
+        for (Slot slot : kind.references) {
+            Object part = slot.get(value);
+            if (part != null && !(part instanceof String) && kinds.of(part.getClass()).hasIdentity) {
+                return null;
+            }
+        }
+        return value;
+    }
+
+    private Kind kind(Field field) {
+        return JdkKind.value(
+                NAME,
+                (value, writer) ->
+                        writer.out.string(field.getDeclaringClass().getName()).string(field.getName()),
+                (head, reader) -> read(head));
+    }
+
+    Kind reader() {
+        return JdkKind.value(NAME, (value, writer) -> {}, (head, reader) -> read(head));
+    }
+
+    private Object read(In head) {
+        Class<?> owner = kinds.classNamed(head.string());
+        String name = head.string();
+        for (Field field : kinds.isApplication(owner) ? owner.getDeclaredFields() : new Field[0]) {
+            Object value = field.getName().equals(name) ? maybeSentinel(field) : null;
+            if (value != null) {
+                return value;
+            }
+        }
+        throw new Unfit("it holds the constant " + owner.getName() + "." + name + ", which is gone or is no longer"
+                + " immutable. Put the constant back as it was");
+    }
+}

@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.values.Values;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
+import java.util.IdentityHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,5 +70,10 @@ final class Catalog implements Values.References {
     @Override
     public int bit(Field field) {
         return SharedType.bit(field);
+    }
+
+    @Override
+    public IdentityHashMap<Object, Object> identityMap() {
+        return new IdentityMap<>();
     }
 }

@@ -53,13 +53,17 @@ final class Constants {
 
     /** The kind that writes the value as a name, or else {@code plain}. */
     Kind kindOf(Object value, Kind plain, Node parent) {
-        Kind named = declared.get(value.getClass()).get(value);
+        Kind named = maybeNamed(value, value.getClass());
         Node holder = parent;
         for (int i = 0; named == null && holder != null && i < HOLDER_DISTANCE; i++, holder = holder.parent) {
-            IdentityHashMap<Object, Kind> constants = declared.get(holder.value.getClass());
-            named = constants.isEmpty() ? null : constants.get(value);
+            named = maybeNamed(value, holder.value.getClass());
         }
         return named == null ? plain : named;
+    }
+
+    private @Nullable Kind maybeNamed(Object value, Class<?> owner) {
+        IdentityHashMap<Object, Kind> constants = declared.get(owner);
+        return constants.isEmpty() ? null : constants.get(value);
     }
 
     private @Nullable Object maybeSentinel(Field field) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Numbers, names and other JDK classes that have no parts. */
 @SuppressWarnings({"JavaUtilDate", "JdkObsolete"})
 final class JdkValues {
-    static final String LOGGER = "org.slf4j.Logger";
+    /** The application's SLF4J. In pieces, or the agent's build would rename it along with the runtime's own. */
+    static final String LOGGER = String.join(".", "org", "slf4j", "Logger");
 
     private JdkValues() {}
 
@@ -66,11 +67,7 @@ final class JdkValues {
             case "java.nio.file.Path" -> text(name, JdkValues::pathName, Path::of);
             case "java.nio.charset.Charset" -> text(name, Charset::name, Charset::forName);
             case "java.util.Currency" -> text(name, Currency::getCurrencyCode, Currency::getInstance);
-            case LOGGER ->
-                value(
-                        name,
-                        (v, w) -> w.text((String) call(w.kinds.classNamed(LOGGER), "getName", v)),
-                        (in, r) -> call(r.kinds.classNamed(LOGGER + "Factory"), "getLogger", null, Text.read(in)));
+
             case "java.util.Locale" -> value(name, JdkValues::writeLocale, (in, r) -> readLocale(in));
             case "java.util.regex.Pattern" ->
                 value(
@@ -127,7 +124,7 @@ final class JdkValues {
                             v.setNanos(in.i32());
                         });
             case "java.util.SplittableRandom" -> splittableRandoms(name);
-            default -> null;
+            default -> name.equals(LOGGER) ? loggers(name) : null;
         };
     }
 
@@ -138,6 +135,13 @@ final class JdkValues {
 
     private static <T> Kind text(String name, Function<T, String> print, Function<String, T> parse) {
         return JdkKind.<T>value(name, (v, w) -> w.text(print.apply(v)), (in, r) -> parse.apply(Text.read(in)));
+    }
+
+    private static Kind loggers(String name) {
+        return value(
+                name,
+                (v, w) -> w.text((String) call(w.kinds.classNamed(LOGGER), "getName", v)),
+                (in, r) -> call(r.kinds.classNamed(LOGGER + "Factory"), "getLogger", null, Text.read(in)));
     }
 
     private static Object call(Class<?> owner, String method, @Nullable Object target, String... arguments) {

@@ -38,9 +38,12 @@ final class Kinds {
             try {
                 return classify(type);
             } catch (Unfit e) {
-                return new Chooser(value -> {
-                    throw e;
-                });
+                return refusing(e);
+            } catch (NoClassDefFoundError | TypeNotPresentException e) {
+                return refusing(new Unfit(
+                        type.getName() + " mentions a class that the application does not have (" + e
+                                + "). Add it to the application's jars",
+                        e));
             }
         }
     };
@@ -72,6 +75,12 @@ final class Kinds {
         } catch (Unfit e) {
             throw e.refusal("cannot save " + type.getName());
         }
+    }
+
+    private static Kind refusing(Unfit reason) {
+        return new Chooser(value -> {
+            throw reason;
+        });
     }
 
     private Kind classify(Class<?> type) {

@@ -1,0 +1,75 @@
+package dev.weft.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Serializable;
+import java.math.BigDecimal;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.Test;
+
+/** State on users' disks must stay readable. If this fails, change the code, or add a version: never the file. */
+class StoredFormatTest {
+    private final Codecs codecs = new Codecs();
+
+    enum Mode {
+        RAIL
+    }
+
+    record Leg(String from, int hours, Mode mode) {}
+
+    static final class Sample {
+        long count = -2;
+        double rate = 0.5;
+        int[] totals = {1, 2};
+        List<Leg> legs = new ArrayList<>(List.of(new Leg("Hüll €", 3, Mode.RAIL)));
+        Object sameLegs = Collections.unmodifiableList(legs);
+        Map<String, Object> values = new HashMap<>(Map.of(
+                "a",
+                new BigDecimal("1.50"),
+                "b",
+                ZonedDateTime.parse("2024-10-27T02:30+01:00[Europe/Paris]"),
+                "c",
+                new UUID(1, 2),
+                "d",
+                new AtomicLong(4),
+                "e",
+                EnumSet.of(Mode.RAIL),
+                "f",
+                Optional.of(true)));
+        TreeSet<String> sorted =
+                new TreeSet<>(Comparator.comparingInt((ToIntFunction<String> & Serializable) text -> -text.length()));
+        ReentrantLock lock = new ReentrantLock(true);
+        Condition ready = lock.newCondition();
+
+        @Override
+        public String toString() {
+            sorted.addAll(List.of("a", "bb"));
+            return List.of(count, rate, totals[1], legs, sameLegs, values, sorted, lock.isFair())
+                    .toString();
+        }
+    }
+
+    @Test
+    void versionOneIsStillRead() throws IOException {
+        try (InputStream in = getClass().getResourceAsStream("state-1.base64")) {
+            byte[] state = java.util.Base64.getMimeDecoder().decode(in.readAllBytes());
+            assertThat(codecs.load(Sample.class, state)).hasToString(new Sample().toString());
+        }
+    }
+}

@@ -93,7 +93,8 @@ final class Calls {
         } finally {
             try (var _ = site.loop.lock()) {
                 strand.outcall = call.outer;
-                strand.footprint.truncate(size);
+                // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
+                strand.footprint.truncate(entered ? call.footprint : size);
                 count(target, -1);
                 dropIncoming(strand);
                 if (entered) {

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -190,6 +191,17 @@ final class Strand implements Loop.Gate {
     void wake() {
         if (blocked) {
             LockSupport.unpark(thread);
+        }
+    }
+
+    /** Leaves a hold, and the entry that a remote block made for this member when it took the monitor. */
+    void popHold(Ref ref) {
+        footprint.pop(ref);
+        int top = footprint.size() - 1;
+        if (top >= (outcall == null ? 0 : outcall.footprint)
+                && footprint.member(top) == site.self
+                && footprint.monitor(top) == 0) {
+            footprint.truncate(top);
         }
     }
 

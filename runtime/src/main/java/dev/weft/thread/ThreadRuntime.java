@@ -296,7 +296,7 @@ public final class ThreadRuntime implements Threads {
         Strand strand = Objects.requireNonNull(strands.get());
         try (var _ = loop.lock()) {
             if (strand.death != null || strand.footprint.holdsTwice(ref)) {
-                strand.footprint.pop(ref);
+                strand.popHold(ref);
                 strand.checkAlive();
                 return;
             }
@@ -306,7 +306,7 @@ public final class ThreadRuntime implements Threads {
             perform(strand, Op.EXIT, ref, Reply.EMPTY);
         } finally {
             try (var _ = loop.lock()) {
-                strand.footprint.pop(ref);
+                strand.popHold(ref);
             }
         }
     }
@@ -491,14 +491,31 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void interrupt(ThreadId thread) {
         beforeActingOnAnother();
+        awaitViewOf(thread);
         awaitAnswer(withSite(site -> site.interrupts.send(thread)));
     }
 
     @Override
     public boolean isAlive(ThreadId thread) {
         beforeActingOnAnother();
+        awaitViewOf(thread);
         return awaitAnswer(withSite(site -> site.joins.ask(thread, true)).reply())
                 .yes();
+    }
+
+    /**
+     * An ID can come from outside, ahead of the view that has its origin, which would pass for evicted. A member that
+     * still has its lease after this long has seen every such view, so then the origin never was.
+     */
+    private void awaitViewOf(ThreadId thread) {
+        if (withSite(here -> here.view().epoch() < thread.origin())) {
+            Strand strand = strand();
+            long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
+            strand.await(() -> {
+                strand.site.stall(strand);
+                return strand.site.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
+            });
+        }
     }
 
     private static <T> T awaitAnswer(CompletableFuture<T> answer) {
@@ -513,6 +530,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
         beforeActingOnAnother();
+        awaitViewOf(thread);
         Site here = withSite(site -> site);
         Joins.Query query = null;
         try {

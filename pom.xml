@@ -27,6 +27,7 @@
     <module>bench/harness</module>
     <module>bench/kestrel</module>
     <module>cli</module>
+    <module>sim</module>
     <module>tests</module>
   </modules>
 

@@ -18,6 +18,7 @@ public final class MemoryDisk implements Disk {
     private final TreeMap<String, Content> files = new TreeMap<>();
     private final TreeMap<String, Content> syncedFiles = new TreeMap<>();
     private boolean failing;
+    private boolean crashing;
     private long capacity = Long.MAX_VALUE;
     private long callsUntilFailing = -1;
 
@@ -30,6 +31,13 @@ public final class MemoryDisk implements Disk {
     /** Starts failing after that many more syncs and changes of names. */
     public void failAfter(int calls) {
         callsUntilFailing = calls;
+    }
+
+    /** Runs the work as far as its first sync or change of names, as if the process died there. */
+    public void crashDuring(Runnable work) {
+        crashing = true;
+        work.run();
+        crashing = false;
     }
 
     /** While set, files cannot grow past what they take now in all. */
@@ -122,7 +130,7 @@ public final class MemoryDisk implements Disk {
 
     private void checkWorking() throws IOException {
         failing |= callsUntilFailing >= 0 && callsUntilFailing-- == 0;
-        if (failing) {
+        if (failing || crashing) {
             throw new IOException("Input/output error");
         }
     }
@@ -151,7 +159,9 @@ public final class MemoryDisk implements Disk {
                 checkWorking();
                 flush(() -> true);
             } finally {
-                dirty.clear();
+                if (!crashing) {
+                    dirty.clear();
+                }
             }
         }
 

@@ -1,0 +1,96 @@
+package dev.weft.sim;
+
+import dev.weft.sim.world.Timeline;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command line. */
+@Command(
+        name = "simulate",
+        description = "Runs whole clusters through faults, each from a seed. Exits with 1 on a violation.")
+public final class Main implements Callable<Integer> {
+    private static final long PROGRESS_NANOS = 10 * Timeline.SECOND;
+
+    @Option(names = "--seeds", paramLabel = "N", description = "how many seeds to run (default: 1)")
+    private long seeds = 1;
+
+    @Option(
+            names = {"--from", "--seed"},
+            paramLabel = "S",
+            description = "the first seed (default: 0)")
+    private long from;
+
+    @Option(names = "--trace", description = "print all that happens, for one seed")
+    private boolean trace;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "lose one machine of a cluster this large, in place of random faults")
+    private int nodes;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "show this")
+    boolean help;
+
+    private final PrintWriter out = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
+    private final long startNanos = System.nanoTime();
+    private long shownNanos = startNanos;
+    private long done;
+    private long violations;
+    private long faults;
+    private long plans;
+    private long succeeded;
+    private long events;
+    private long simulatedMillis;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new Main()).execute(args));
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (seeds < 1 || (trace && seeds > 1) || (nodes != 0 && nodes < 3)) {
+            throw new CommandLine.ParameterException(
+                    new CommandLine(this), "--seeds must be at least 1, and just 1 with --trace; --nodes at least 3");
+        }
+        if (trace) {
+            add(Simulation.run(from, nodes, out::println));
+        } else {
+            Sweep.run(from, seeds, nodes, this::add);
+        }
+        out.println(summary());
+        out.flush();
+        return violations == 0 ? 0 : 1;
+    }
+
+    private void add(Result result) {
+        done++;
+        faults += result.faults();
+        plans += result.plans();
+        succeeded += result.succeeded();
+        events += result.events();
+        simulatedMillis += result.simulatedNanos() / Timeline.MILLI;
+        if (result.violation() != null) {
+            violations++;
+            out.println("seed " + result.seed() + ": " + result.violation());
+            out.flush();
+        }
+        if (System.nanoTime() - shownNanos > PROGRESS_NANOS) {
+            shownNanos = System.nanoTime();
+            System.err.println(summary());
+        }
+    }
+
+    private String summary() {
+        return "seeds=" + done + " violations=" + violations + " faults=" + faults + " plans=" + plans + " succeeded="
+                + succeeded + " events=" + events + " simulated_s=" + simulatedMillis / 1000 + " wall_s="
+                + (System.nanoTime() - startNanos) / Timeline.SECOND;
+    }
+}

@@ -1,0 +1,145 @@
+package dev.weft.sim;
+
+import dev.weft.sim.check.CalmHarmsNobody;
+import dev.weft.sim.check.CaughtUpBeforeServing;
+import dev.weft.sim.check.FailuresAreReportedInTime;
+import dev.weft.sim.check.InterruptsArePrompt;
+import dev.weft.sim.check.InterruptsRaisedOnce;
+import dev.weft.sim.check.MutualExclusion;
+import dev.weft.sim.check.ReentryNeverBlocks;
+import dev.weft.sim.check.SavedWritesSurvive;
+import dev.weft.sim.check.SurvivorsHaveTheirCauses;
+import dev.weft.sim.check.TokensRise;
+import dev.weft.sim.check.UnreleasedWritesAreUndone;
+import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.Shape;
+import dev.weft.sim.fault.Fault;
+import dev.weft.sim.fault.Faults;
+import dev.weft.sim.fault.Weather;
+import dev.weft.sim.load.Plan;
+import dev.weft.sim.load.Workload;
+import dev.weft.sim.world.Host;
+import dev.weft.sim.world.SimProcess;
+import dev.weft.sim.world.Timeline;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: start a cluster, strike it under load, heal it, let everything end, and audit what is left. */
+final class Simulation {
+    private static final long READY_LIMIT_NANOS = 60 * Timeline.SECOND;
+    private static final long FAULTS_LIMIT_NANOS = 600 * Timeline.SECOND;
+
+    /** Plans that queue for one shipment may each sleep for seconds. */
+    private static final long DRAIN_LIMIT_NANOS = 120 * Timeline.SECOND;
+
+    private final long seed;
+    private final boolean large;
+    private final Timeline timeline;
+    private final Workload workload;
+    private final Cluster cluster;
+    private final Weather weather;
+    private final Faults faults;
+    private final SurvivorsHaveTheirCauses causality;
+
+    /** With 0 nodes, the seed picks a small cluster and its faults. Otherwise that many lose one machine. */
+    private Simulation(long seed, int nodes, Timeline timeline) {
+        this.seed = seed;
+        this.large = nodes > 0;
+        this.timeline = timeline;
+        workload = new Workload(timeline);
+        cluster = new Cluster(timeline, large ? Shape.large(nodes) : Shape.random(timeline), workload::application);
+        weather = new Weather(cluster);
+        faults = new Faults(cluster, weather, workload);
+        causality = new SurvivorsHaveTheirCauses(timeline);
+        List.of(
+                        new MutualExclusion(timeline),
+                        new ReentryNeverBlocks(timeline, weather),
+                        new InterruptsRaisedOnce(timeline),
+                        new InterruptsArePrompt(timeline, weather),
+                        new SavedWritesSurvive(timeline),
+                        new UnreleasedWritesAreUndone(timeline),
+                        new TokensRise(timeline),
+                        new FailuresAreReportedInTime(timeline, weather),
+                        new CalmHarmsNobody(cluster, weather),
+                        causality)
+                .forEach(workload::observe);
+        CaughtUpBeforeServing.watch(cluster);
+        timeline.afterEveryEvent(workload::afterEvent);
+    }
+
+    static Result run(long seed, int nodes, @Nullable Consumer<String> tracer) {
+        Timeline timeline = new Timeline(seed, tracer);
+        if (tracer != null) {
+            TraceLogging.sendTo(timeline);
+        }
+        try {
+            return new Simulation(seed, nodes, timeline).run();
+        } finally {
+            if (tracer != null) {
+                TraceLogging.sendTo(null);
+            }
+        }
+    }
+
+    private Result run() {
+        timeline.trace(() -> cluster.shape + " "
+                + cluster.machines.stream().map(machine -> machine.hosts).toList());
+        cluster.start();
+        settle();
+        workload.begin(cluster);
+        if (large) {
+            faults.plan(Fault.MACHINE, 2 * Timeline.SECOND, 15 * Timeline.SECOND);
+        } else {
+            faults.planRandom();
+        }
+        await(
+                faults::areOver,
+                FAULTS_LIMIT_NANOS,
+                () -> "an operator's command is never answered: " + cluster.whyNotReady());
+        settle();
+        workload.stop();
+        finishPlans();
+        workload.audit();
+        finishPlans();
+        if (timeline.violation() == null) {
+            causality.afterAudit();
+        }
+        return new Result(
+                seed,
+                timeline.violation(),
+                timeline.eventCount(),
+                timeline.now(),
+                weather.storms().size(),
+                workload.started(),
+                workload.succeeded());
+    }
+
+    private void settle() {
+        await(
+                weather::isSettled,
+                READY_LIMIT_NANOS,
+                () -> "the cluster is not ready after 60 s: " + cluster.whyNotReady());
+    }
+
+    /** Each taker has had its permit, so one that still waits has lost a notification (P8). */
+    private void finishPlans() {
+        if (!timeline.runUntil(workload::isIdle, DRAIN_LIMIT_NANOS) && timeline.violation() == null) {
+            cluster.hosts.stream().map(Host::process).filter(Objects::nonNull).forEach(SimProcess::traceThreads);
+            boolean waits = workload.live().stream().anyMatch(Plan::waits);
+            timeline.fail(
+                    waits ? "P8" : "Progress",
+                    "these plans never end: "
+                            + workload.live().stream().limit(10).toList());
+        }
+    }
+
+    private void await(BooleanSupplier condition, long limitNanos, Supplier<String> otherwise) {
+        if (!timeline.runUntil(condition, limitNanos) && timeline.violation() == null) {
+            timeline.fail("Progress", otherwise.get());
+        }
+    }
+}

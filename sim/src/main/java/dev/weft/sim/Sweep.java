@@ -1,0 +1,39 @@
+package dev.weft.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Runs a range of seeds on every core. Each seed stays on one thread. */
+final class Sweep {
+    private Sweep() {}
+
+    /** The listener hears one result at a time, in any order. */
+    static void run(long from, long count, int nodes, Consumer<Result> listener) throws InterruptedException {
+        AtomicLong next = new AtomicLong(from);
+        Runnable work = () -> {
+            for (long seed = next.getAndIncrement(); seed - from < count; seed = next.getAndIncrement()) {
+                Result result = runOne(seed, nodes);
+                synchronized (next) {
+                    listener.accept(result);
+                }
+            }
+        };
+        List<Thread> workers = new ArrayList<>();
+        for (int i = 0; i < Math.min(count, Runtime.getRuntime().availableProcessors()); i++) {
+            workers.add(Thread.ofPlatform().name("sim-" + i).start(work));
+        }
+        for (Thread worker : workers) {
+            worker.join();
+        }
+    }
+
+    private static Result runOne(long seed, int nodes) {
+        try {
+            return Simulation.run(seed, nodes, null);
+        } catch (RuntimeException | Error e) {
+            return new Result(seed, "NoException: " + e, 0, 0, 0, 0, 0);
+        }
+    }
+}

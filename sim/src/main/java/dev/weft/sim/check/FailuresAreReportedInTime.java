@@ -1,0 +1,69 @@
+package dev.weft.sim.check;
+
+import dev.weft.sim.fault.Fault;
+import dev.weft.sim.fault.Weather;
+import dev.weft.sim.load.Observer;
+import dev.weft.sim.load.Place;
+import dev.weft.sim.load.Plan;
+import dev.weft.sim.load.Step;
+import dev.weft.sim.world.SimProcess;
+import dev.weft.sim.world.Timeline;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * P6. A started thread with a frame on a process that dies or stays out of reach is over within 5 s, for any origin that
+ * keeps running. The time counts again from each further fault.
+ */
+public final class FailuresAreReportedInTime implements Observer {
+    private static final long LIMIT_NANOS = 5 * Timeline.SECOND;
+
+    private final Timeline timeline;
+    private final Weather weather;
+    private final Map<Step, Place> frames = new LinkedHashMap<>();
+
+    public FailuresAreReportedInTime(Timeline timeline, Weather weather) {
+        this.timeline = timeline;
+        this.weather = weather;
+        weather.onStorm(this::struck);
+    }
+
+    @Override
+    public void began(Step step, Place place) {
+        if (!step.plan.ordinary) {
+            frames.put(step, place);
+        }
+    }
+
+    @Override
+    public void finished(Step step, Place place) {
+        frames.remove(step);
+    }
+
+    private void struck(Weather.Storm storm) {
+        frames.values().removeIf(place -> !place.stack().process.isAlive());
+        frames.forEach((step, place) -> {
+            if (storm.fault.silences() && storm.hosts.contains(place.host())) {
+                timeline.after(LIMIT_NANOS, () -> check(step.plan, place, storm));
+            }
+        });
+    }
+
+    private void check(Plan plan, Place lost, Weather.Storm storm) {
+        long now = timeline.now();
+        SimProcess origin = Objects.requireNonNull(plan.origin).stack().process;
+        if (plan.isDone() || !origin.isAlive() || (lost.stack().process.isAlive() && !storm.lastsUntil(now))) {
+            return;
+        }
+        long due = weather.storms().getLast().start + LIMIT_NANOS;
+        if (due > now) {
+            timeline.after(due - now, () -> check(plan, lost, storm));
+        } else if (weather.storms().stream()
+                .noneMatch(other -> other.fault == Fault.PAUSE
+                        && other.hosts.contains(origin.host)
+                        && other.lastsUntil(now - LIMIT_NANOS))) {
+            timeline.fail("P6", plan + " has no error 5 s after " + storm.fault + " of " + lost.host());
+        }
+    }
+}

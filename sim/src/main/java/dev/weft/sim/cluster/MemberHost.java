@@ -1,0 +1,71 @@
+package dev.weft.sim.cluster;
+
+import dev.weft.sim.world.Drive;
+import dev.weft.sim.world.Host;
+import dev.weft.sim.world.Machine;
+import dev.weft.sim.world.SimProcess;
+import dev.weft.store.LogStore;
+import dev.weft.store.Store;
+import dev.weft.thread.Application;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A node, or without a drive a client. */
+public final class MemberHost extends Host {
+    private final Cluster cluster;
+    private final @Nullable Drive drive;
+    private final Function<Stack, Application> application;
+    private @Nullable Stack stack;
+
+    MemberHost(
+            Cluster cluster,
+            String name,
+            Machine machine,
+            @Nullable Drive drive,
+            Function<Stack, Application> application) {
+        super(name, machine, cluster.timeline, cluster.wires);
+        this.cluster = cluster;
+        this.drive = drive;
+        this.application = application;
+    }
+
+    /** Null while it is down. */
+    public @Nullable Stack stack() {
+        return stack;
+    }
+
+    public Drive drive() {
+        return Objects.requireNonNull(drive);
+    }
+
+    @Override
+    protected void boot(SimProcess fresh) throws IOException {
+        LogStore.Sizes sizes = cluster.shape.nodes() > 20
+                ? new LogStore.Sizes(4 << 10, 16 << 10, 1 << 10, 1 << 20)
+                : LogStore.Sizes.SMALL;
+        Store store = drive == null
+                ? null
+                : LogStore.open(
+                        fresh, drive.files(), "sim", name, drive.newWorker(fresh), drive.newWorker(fresh), sizes);
+        stack = new Stack(cluster, fresh, store, this::isGone, application);
+        cluster.booted(stack);
+        stack.membership.start();
+    }
+
+    @Override
+    protected void stopped() {
+        stack = null;
+        if (drive != null) {
+            drive.processDied();
+        }
+    }
+
+    @Override
+    protected void diskLostPower() {
+        if (drive != null) {
+            drive.files().powerCut(timeline.random);
+        }
+    }
+}

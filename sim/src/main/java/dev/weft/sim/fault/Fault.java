@@ -1,0 +1,54 @@
+package dev.weft.sim.fault;
+
+import dev.weft.sim.world.Timeline;
+import java.util.Arrays;
+import java.util.Collections;
+
+/** The kinds of fault, with how often each is drawn. */
+public enum Fault {
+    KILL(10),
+    PAUSE(10),
+    /** A machine loses power. */
+    MACHINE(5),
+    /** Every machine does. */
+    POWER_CUT(2),
+    /** One process is cut off from all others. */
+    ISOLATE(4),
+    /** The machines are split in two. */
+    SPLIT(3),
+    /** One process cannot send, or cannot receive. */
+    ONE_WAY(3),
+    /** One link is cut, both ways or one. */
+    LINK(5),
+    RESET(3),
+    PACKET_LOSS(2),
+    DISK_STALL(3),
+    DISK_ERRORS(2),
+    DISK_FULL(2),
+    DISK_EMPTY(2),
+    DISK_OLD(4),
+    DISK_CORRUPT(2),
+    /** Most of the controllers are killed. */
+    CONTROLLER_MAJORITY(2),
+    /** A controller's disk stalls, fails, or comes back old or empty. */
+    CONTROLLER_DISK(3),
+    /** An operator drains a node, and takes that back. */
+    DRAIN(3);
+
+    private final int weight;
+
+    Fault(int weight) {
+        this.weight = weight;
+    }
+
+    static Fault draw(Timeline timeline) {
+        return timeline.any(Arrays.stream(values())
+                .flatMap(fault -> Collections.nCopies(fault.weight, fault).stream())
+                .toList());
+    }
+
+    /** Whether its hosts are dead or wholly out of reach while it lasts. */
+    public boolean silences() {
+        return this == KILL || this == PAUSE || this == MACHINE || this == POWER_CUT || this == ISOLATE;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.weft.sim.load;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.thread.Application;
+import dev.weft.thread.Frame;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+
+/** The runtime's view of the application. A request names a step, and a reply is empty or names what was thrown. */
+final class FakeApplication implements Application {
+    private final Workload workload;
+    private final Stack stack;
+
+    FakeApplication(Workload workload, Stack stack) {
+        this.workload = workload;
+        this.stack = stack;
+    }
+
+    static byte[] request(Step step) {
+        return new Out(8).varint(step.plan.id).varint(step.id).toBytes();
+    }
+
+    private Step step(byte[] request) {
+        In in = new In(request);
+        return workload.plans.get(in.count()).steps.get(in.count());
+    }
+
+    @Override
+    public Object construct(Frame frame) {
+        Body body = new Body(Integer.parseInt(frame.ref().key()));
+        frame.bind(body);
+        return body;
+    }
+
+    @Override
+    public Object load(Ref ref, byte[] state) {
+        return Body.read(state);
+    }
+
+    @Override
+    public byte[] invoke(Frame frame, byte[] request) {
+        new Interpreter(workload, stack, frame).body(step(request));
+        return new byte[0];
+    }
+
+    @Override
+    public boolean isSynchronized(Ref ref, byte[] request) {
+        return step(request).kind == Step.Kind.CALL;
+    }
+
+    @Override
+    public byte[] failure(Throwable thrown) {
+        if (!(thrown instanceof ThreadFailedError)) {
+            workload.timeline.crashed(thrown);
+        }
+        return new Out().string(thrown.toString()).toBytes();
+    }
+
+    @Override
+    public byte[] save(Object body) {
+        return ((Body) body).toBytes();
+    }
+
+    @Override
+    public byte[] saveFields(Object body, byte[] base, long fields) {
+        return Body.read(base).take((Body) body, fields).toBytes();
+    }
+
+    @Override
+    public long concurrentFields(Object body) {
+        return 0;
+    }
+
+    @Override
+    public long restore(Object body, byte[] state, long keep) {
+        ((Body) body).take(Body.read(state), ~keep);
+        return 0;
+    }
+
+    @Override
+    public boolean mustStay(Object body) {
+        return false;
+    }
+}

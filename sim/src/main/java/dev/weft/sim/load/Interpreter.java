@@ -1,0 +1,255 @@
+package dev.weft.sim.load;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.world.Timeline;
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import dev.weft.wire.In;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Runs steps in one frame, calling the runtime where woven code would. */
+final class Interpreter {
+    private static final long SPIN_NANOS = 30 * Timeline.MILLI;
+    private static final int SPINS = 20;
+
+    private final Workload workload;
+    private final Timeline timeline;
+    private final Observer observer;
+    private final Threads threads;
+    private final Place place;
+    private final @Nullable Frame frame;
+
+    Interpreter(Workload workload, Stack stack, @Nullable Frame frame) {
+        this.workload = workload;
+        this.timeline = workload.timeline;
+        this.observer = workload.observers;
+        this.threads = stack.threads;
+        this.place = new Place(stack, stack.membership.self());
+        this.frame = frame;
+    }
+
+    /** What is inside the step's braces. */
+    void body(Step step) {
+        observer.began(step, place);
+        try {
+            if (step.hold == step) {
+                observer.entered(step, place);
+            }
+            for (Step child : step.children) {
+                poll(step);
+                run(child);
+            }
+            poll(step);
+            if (step.hold == step) {
+                leaving(step);
+            }
+        } catch (ThreadFailedError e) {
+            handle(step);
+            throw e;
+        } finally {
+            observer.finished(step, place);
+        }
+    }
+
+    private void run(Step step) {
+        switch (step.kind) {
+            case CALL, VISIT, BLOCK -> enter(step);
+            case COMPUTE -> {
+                park(step.nanos, false);
+                observer.running(step, place);
+            }
+            case SLEEP -> sleep(step);
+            case EXPOSE -> {
+                threads.expose();
+                observer.exposed(step.plan);
+            }
+            case TOKEN -> {
+                observer.token(hold(step), place, threads.fencingToken(ref(step)));
+                observer.exposed(step.plan);
+            }
+            case INTERRUPT -> interrupt(Objects.requireNonNull(step.plan.target));
+            case WRITE -> write(step, 0);
+            case MARK -> mark(step);
+            case READ -> {
+                read(step);
+                observer.read(step, place, workload.writes.get(state().unguarded));
+            }
+            case TAKE -> take(step);
+            case GIVE -> {
+                write(step, 1);
+                threads.signal(ref(step), timeline.chance(0.3));
+            }
+            case ROOT -> throw new IllegalStateException("a root inside a plan");
+        }
+    }
+
+    private void enter(Step step) {
+        if (threads.holds(ref(step)) != (step.hold != null && step.hold != step)) {
+            timeline.fail("P2", "holdsLock is wrong before " + step);
+        }
+        observer.calling(step, place);
+        if (step.kind == Step.Kind.BLOCK) {
+            threads.enter(ref(step));
+            try {
+                body(step);
+            } finally {
+                threads.exit(ref(step));
+            }
+        } else {
+            byte[] reply = threads.call(ref(step), FakeApplication.request(step));
+            if (reply.length > 0) {
+                throw new ThreadFailedError(new In(reply).string());
+            }
+        }
+        released(step);
+        observer.returned(step, place);
+    }
+
+    private void leaving(Step hold) {
+        hold.writes.forEach(write -> write.released = true);
+        observer.leaving(hold, place);
+    }
+
+    private static void released(Step step) {
+        step.writes.forEach(step.plan::see);
+        step.writes.clear();
+    }
+
+    private Write read(Step step) {
+        Write value = workload.writes.get(state().guarded);
+        observer.read(step, place, value);
+        if (value.released) {
+            step.plan.see(value);
+        }
+        return value;
+    }
+
+    /** Others get to run between the read and the write, and the process may be paused there. */
+    private void write(Step step, int permits) {
+        Write old = read(step);
+        if (step.nanos > 0) {
+            park(step.nanos, false);
+            observer.running(step, place);
+        }
+        Write write = workload.newWrite(old, step.plan);
+        hold(step).writes.add(write);
+        Objects.requireNonNull(frame).written |= Body.GUARDED;
+        state().guarded = write.id;
+        state().permits += permits;
+    }
+
+    private void mark(Step step) {
+        Write old = workload.writes.get(state().unguarded);
+        observer.read(step, place, old);
+        Write write = workload.newWrite(old, step.plan);
+        write.released = true;
+        Objects.requireNonNull(step.parent).writes.add(write);
+        Objects.requireNonNull(frame).written |= Body.UNGUARDED;
+        state().unguarded = write.id;
+    }
+
+    private void take(Step step) {
+        Step hold = hold(step);
+        read(step);
+        while (state().permits == 0) {
+            // An interrupt that is already here makes wait throw without releasing.
+            poll(step);
+            leaving(hold);
+            hold.waiting = true;
+            try {
+                threads.await(ref(step), step.nanos);
+                released(hold);
+            } catch (InterruptedException e) {
+                observer.raised(step.plan);
+            }
+            hold.waiting = false;
+            observer.entered(hold, place);
+            read(step);
+        }
+        write(step, -1);
+    }
+
+    private void sleep(Step step) {
+        observer.began(step, place);
+        park(step.nanos, true);
+        observer.finished(step, place);
+    }
+
+    private void interrupt(Plan target) {
+        if (target.thread != null) {
+            observer.interrupting(target, place);
+            threads.interrupt(target.thread);
+            observer.interrupted(target);
+        }
+    }
+
+    /** A dead thread is woken by an interrupt too, so the status counts only if the poll lets the thread go on. */
+    private void poll(Step step) {
+        threads.poll();
+        observer.running(step, place);
+        if (Thread.interrupted()) {
+            observer.raised(step.plan);
+        }
+    }
+
+    private void handle(Step step) {
+        if (step.handler == Step.Handler.NONE) {
+            return;
+        }
+        threads.pollInHandler();
+        if (step.hold != null && step.hold.waiting) {
+            step.hold.waiting = false;
+            observer.entered(step.hold, place);
+        }
+        observer.running(step, place);
+        if (step.handler == Step.Handler.WRITE) {
+            write(step, 0);
+        } else if (step.handler == Step.Handler.STUCK) {
+            park(timeline.between(Timeline.SECOND / 2, 6 * Timeline.SECOND), false);
+        } else {
+            for (int i = 0; i < SPINS; i++) {
+                park(SPIN_NANOS, false);
+                observer.running(step, place);
+                threads.poll();
+            }
+        }
+        observer.running(step, place);
+    }
+
+    /** Leaves the interrupt status as it would be after sleeping, or computing, that long. */
+    private void park(long nanos, boolean interruptible) {
+        Loop loop = place.stack().process;
+        Thread thread = Thread.currentThread();
+        boolean[] over = {false};
+        Loop.Timer timer = loop.schedule(nanos, () -> {
+            over[0] = true;
+            LockSupport.unpark(thread);
+        });
+        boolean interrupted = Thread.interrupted();
+        while (!over[0] && !(interrupted && interruptible)) {
+            LockSupport.park();
+            interrupted |= Thread.interrupted();
+        }
+        timer.cancel();
+        if (interrupted) {
+            thread.interrupt();
+        }
+    }
+
+    private Body state() {
+        return (Body) Objects.requireNonNull(frame).body();
+    }
+
+    private static Step hold(Step step) {
+        return Objects.requireNonNull(step.hold);
+    }
+
+    private static Ref ref(Step step) {
+        return Planner.ref(step.object);
+    }
+}

@@ -1,0 +1,62 @@
+package dev.weft.sim.load;
+
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Threads;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One logical thread's program, and what has become of it. */
+public final class Plan {
+    final int id;
+    final List<Step> steps = new ArrayList<>();
+    final Step root;
+
+    /** An ordinary Java thread, not one from {@code Weft.start}. */
+    public final boolean ordinary;
+
+    public @Nullable Place origin;
+    public long startedAt;
+    public boolean ended;
+    boolean begun;
+
+    /** The released writes that the thread has read or made. */
+    public Write.@Nullable Seen seen;
+
+    /** The plan that its {@code INTERRUPT} step is for. */
+    public @Nullable Plan target;
+
+    @Nullable
+    ThreadId thread;
+
+    Threads.@Nullable Outcome outcome;
+
+    /** Runs if it fails, or its origin dies. */
+    Runnable onFailure = () -> {};
+
+    Plan(int id, boolean ordinary) {
+        this.id = id;
+        this.ordinary = ordinary;
+        this.root = new Step(this, null, Step.Kind.ROOT, -1);
+    }
+
+    /** Whether it is over for its caller, even if a part of it still runs. */
+    public boolean isDone() {
+        return ended || (outcome != null && outcome.isDone());
+    }
+
+    public boolean waits() {
+        return steps.stream().anyMatch(step -> step.waiting);
+    }
+
+    void see(Write write) {
+        if (seen == null || seen.write() != write) {
+            seen = new Write.Seen(write, seen);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "p" + id;
+    }
+}

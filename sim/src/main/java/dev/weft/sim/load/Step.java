@@ -1,0 +1,94 @@
+package dev.weft.sim.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One statement of a plan, with the statements inside it. Each runs at most once. */
+public final class Step {
+    /** What it does. Those from {@link #WRITE} on need a frame in their object. */
+    public enum Kind {
+        /** The plan's top level. */
+        ROOT,
+        /** A synchronized method. */
+        CALL,
+        /** A method that takes no monitor. */
+        VISIT,
+        /** A synchronized block on the object, run where the thread is. */
+        BLOCK,
+        /** Library code: it has no polls and ignores interrupts. */
+        COMPUTE,
+        SLEEP,
+        /** Something that the outside sees. */
+        EXPOSE,
+        TOKEN,
+        INTERRUPT,
+        WRITE,
+        /** A write to the field that no monitor guards. */
+        MARK,
+        READ,
+        /** Waits until the object has a permit, and takes it. */
+        TAKE,
+        /** Adds a permit, and notifies. */
+        GIVE
+    }
+
+    /** What its catch block does once the thread has failed. */
+    enum Handler {
+        NONE,
+        WRITE,
+        SPIN,
+        STUCK
+    }
+
+    public final Plan plan;
+    public final @Nullable Step parent;
+    public final Kind kind;
+    public final int object;
+
+    /** The outermost step around this one, or this one, that takes the object's monitor. */
+    public final @Nullable Step hold;
+
+    final int id;
+    final List<Step> children = new ArrayList<>();
+    long nanos;
+    Handler handler = Handler.NONE;
+
+    /** On a hold: its writes that are not yet released. */
+    final List<Write> writes = new ArrayList<>();
+
+    /** On a hold: it has given the monitor up to wait. */
+    boolean waiting;
+
+    Step(Plan plan, @Nullable Step parent, Kind kind, int object) {
+        this.plan = plan;
+        this.parent = parent;
+        this.kind = kind;
+        this.object = object;
+        this.id = plan.steps.size();
+        Step outer = parent == null ? null : parent.holdOn(object);
+        this.hold = outer == null && locks() ? this : outer;
+        plan.steps.add(this);
+        if (parent != null) {
+            parent.children.add(this);
+        }
+    }
+
+    public boolean locks() {
+        return kind == Kind.CALL || kind == Kind.BLOCK;
+    }
+
+    @Nullable
+    Step holdOn(int wanted) {
+        return locks() && object == wanted ? hold : parent == null ? null : parent.holdOn(wanted);
+    }
+
+    Step add(Kind childKind, int childObject) {
+        return new Step(plan, this, childKind, childObject);
+    }
+
+    @Override
+    public String toString() {
+        return plan + "." + id + " " + kind + (object < 0 ? "" : " o" + object);
+    }
+}

@@ -1,0 +1,258 @@
+package dev.weft.sim.load;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.MemberHost;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.world.Timeline;
+import dev.weft.thread.Application;
+import dev.weft.thread.Threads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Starts plans on nodes and clients, and keeps track of them and of every write. */
+public final class Workload {
+    private static final long RETRY_NANOS = 500 * Timeline.MILLI;
+
+    private static final Loop.Gate OPEN = new Loop.Gate() {
+        @Override
+        public boolean tryMount() {
+            return true;
+        }
+
+        @Override
+        public void unmounted() {}
+    };
+
+    final Timeline timeline;
+    final Observers observers;
+    final List<Plan> plans = new ArrayList<>();
+    final List<Write> writes = new ArrayList<>();
+    private final Planner planner;
+    private final List<Plan> live = new ArrayList<>();
+
+    /** Started threads whose tasks are over. Their outcomes are looked at after every event. */
+    private final List<Plan> ending = new ArrayList<>();
+
+    private List<MemberHost> origins = List.of();
+    private boolean flowing;
+    private int due;
+    private int succeeded;
+
+    public Workload(Timeline timeline) {
+        this.timeline = timeline;
+        this.observers = new Observers(timeline);
+        this.planner = new Planner(timeline);
+        for (int field = 0; field < 2 * Planner.OBJECTS; field++) {
+            writes.add(new Write(field, field, null, null));
+        }
+    }
+
+    public Application application(Stack stack) {
+        return new FakeApplication(this, stack);
+    }
+
+    public void observe(Observer observer) {
+        observers.add(observer);
+    }
+
+    /** Begins a steady flow of plans, half of them from the clients. */
+    public void begin(Cluster cluster) {
+        origins = new ArrayList<>(cluster.nodes);
+        cluster.nodes.forEach(_ -> origins.add(timeline.any(cluster.clients)));
+        flowing = true;
+        flow();
+    }
+
+    public void stop() {
+        flowing = false;
+    }
+
+    /** Starts many plans within the next few milliseconds, for a fault to land among. */
+    public void burst(long nanos) {
+        for (int i = timeline.random.nextInt(4, 16); i > 0; i--) {
+            later(timeline.between(0, nanos), () -> newPlan(0.85));
+        }
+    }
+
+    /** Locks and reads every object. */
+    public void audit() {
+        for (int object = 0; object < Planner.OBJECTS; object++) {
+            Plan plan = blank();
+            planner.audit(plan, object);
+            launch(plan);
+        }
+    }
+
+    public List<Write> writes() {
+        return writes;
+    }
+
+    public int started() {
+        return plans.size();
+    }
+
+    public int succeeded() {
+        return succeeded;
+    }
+
+    /** The plans that are neither over nor lost with their process. */
+    public List<Plan> live() {
+        for (Plan plan : List.copyOf(live)) {
+            if (!Objects.requireNonNull(plan.origin).stack().process.isAlive()) {
+                live.remove(plan);
+                ending.remove(plan);
+                plan.onFailure.run();
+            }
+        }
+        return live;
+    }
+
+    public boolean isIdle() {
+        return live().isEmpty() && due == 0;
+    }
+
+    public void afterEvent() {
+        for (int i = ending.size() - 1; i >= 0; i--) {
+            Threads.Outcome outcome = ending.get(i).outcome;
+            if (outcome != null && outcome.isDone()) {
+                end(ending.remove(i), outcome.thrown());
+            }
+        }
+    }
+
+    Write newWrite(Write old, Plan plan) {
+        Write write = new Write(writes.size(), old.field, old, plan);
+        writes.add(write);
+        timeline.trace(() -> "writes " + write);
+        return write;
+    }
+
+    private void flow() {
+        if (flowing) {
+            live();
+            newPlan(0.5);
+            timeline.after(timeline.between(0, 500 * Timeline.MILLI), this::flow);
+        }
+    }
+
+    private void newPlan(double brisk) {
+        Plan plan = blank();
+        long life = 10 * Timeline.MILLI;
+        if (timeline.chance(brisk)) {
+            planner.brisk(plan);
+        } else if (timeline.chance(0.5)) {
+            planner.slow(plan);
+            life = Timeline.SECOND;
+        } else {
+            int gate = planner.anyGate();
+            planner.taker(plan, gate);
+            life = timeline.between(Timeline.MILLI, 2 * Timeline.SECOND);
+            later(life, () -> give(gate));
+        }
+        launch(plan);
+        if (timeline.chance(0.35)) {
+            later(timeline.between(0, life), () -> {
+                Plan interrupter = blank();
+                interrupter.target = plan;
+                interrupter.root.add(Step.Kind.INTERRUPT, -1);
+                launch(interrupter);
+            });
+        }
+    }
+
+    /** Each taker gets one permit that is known to be saved, so none should wait for ever. */
+    private void give(int gate) {
+        Plan plan = blank();
+        planner.giver(plan, gate);
+        plan.onFailure = () -> later(RETRY_NANOS, () -> give(gate));
+        launch(plan);
+    }
+
+    private void later(long delayNanos, Runnable action) {
+        due++;
+        timeline.after(delayNanos, () -> {
+            due--;
+            action.run();
+        });
+    }
+
+    private Plan blank() {
+        Plan plan = new Plan(plans.size(), timeline.chance(0.25));
+        plans.add(plan);
+        return plan;
+    }
+
+    private void launch(Plan plan) {
+        Stack stack = timeline.any(origins).stack();
+        if (stack == null || !stack.process.isRunning()) {
+            plan.onFailure.run();
+            return;
+        }
+        plan.origin = new Place(stack, stack.membership.self());
+        plan.startedAt = timeline.now();
+        live.add(plan);
+        stack.process.newThread(() -> drive(plan, stack), OPEN).start();
+    }
+
+    private void drive(Plan plan, Stack stack) {
+        try {
+            if (plan.ordinary) {
+                run(plan, stack);
+                stack.threads.expose();
+                end(plan, null);
+            } else {
+                plan.outcome = stack.threads.start(null, () -> task(plan, stack), _ -> new byte[0]);
+                plan.thread = plan.outcome.thread();
+                timeline.after(0, () -> watchIfNeverRun(plan));
+            }
+        } catch (ThreadFailedError e) {
+            end(plan, e);
+        }
+    }
+
+    /** A thread that fails before its first instruction never runs its task. */
+    private void watchIfNeverRun(Plan plan) {
+        if (!plan.begun) {
+            ending.add(plan);
+        }
+    }
+
+    private boolean task(Plan plan, Stack stack) {
+        plan.begun = true;
+        ending.remove(plan);
+        try {
+            run(plan, stack);
+            return true;
+        } finally {
+            if (!plan.ended) {
+                ending.add(plan);
+            }
+        }
+    }
+
+    private void run(Plan plan, Stack stack) {
+        plan.thread = stack.threads.current();
+        plan.origin = new Place(stack, plan.thread.origin());
+        timeline.trace(() -> plan + " is " + (plan.ordinary ? "ordinary " : "") + "thread " + plan.thread);
+        new Interpreter(this, stack, null).body(plan.root);
+        observers.lastStep(plan);
+    }
+
+    private void end(Plan plan, @Nullable Throwable failure) {
+        plan.ended = true;
+        live.remove(plan);
+        if (failure == null) {
+            succeeded++;
+            observers.exposed(plan);
+        } else if (failure instanceof ThreadFailedError) {
+            plan.onFailure.run();
+        } else {
+            timeline.crashed(failure);
+        }
+        observers.ended(plan, failure);
+    }
+}

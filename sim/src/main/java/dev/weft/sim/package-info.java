@@ -1,0 +1,2 @@
+/** The deterministic simulation. Start at {@link dev.weft.sim.Simulation}; the manual is docs/internals/simulation.md. */
+package dev.weft.sim;

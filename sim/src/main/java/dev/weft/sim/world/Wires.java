@@ -1,0 +1,96 @@
+package dev.weft.sim.world;
+
+import dev.weft.model.Address;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+
+/** What lies between hosts: delay, loss and partitions, as they show through TCP. */
+public final class Wires {
+    private static final long RETRANSMIT_NANOS = 200 * Timeline.MILLI;
+
+    private final Timeline timeline;
+    private final long latencyNanos;
+    private final Map<Address, Host> hosts = new HashMap<>();
+    private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
+    private final List<Host> lossy = new ArrayList<>();
+
+    public Wires(Timeline timeline) {
+        this.timeline = timeline;
+        this.latencyNanos = timeline.any(List.of(50L, 300L, 1_000L)) * Timeline.MICRO;
+    }
+
+    void register(Address address, Host host) {
+        hosts.put(address, host);
+    }
+
+    Host at(Address address) {
+        return Objects.requireNonNull(hosts.get(address));
+    }
+
+    /** Stops packets from one host to another wherever the test holds. Returns what heals it. */
+    public Runnable cut(BiPredicate<Host, Host> separates) {
+        cuts.add(separates);
+        return () -> cuts.remove(separates);
+    }
+
+    /** Loses some of the host's packets, in and out. Returns what ends that. */
+    public Runnable losePackets(Host host) {
+        lossy.add(host);
+        return () -> lossy.remove(host);
+    }
+
+    public boolean reaches(Host from, Host to) {
+        for (BiPredicate<Host, Host> cut : cuts) {
+            if (cut.test(from, to)) {
+                return false;
+            }
+        }
+        return to.machine.isOn();
+    }
+
+    public long delay() {
+        return timeline.between(latencyNanos / 2, latencyNanos * (timeline.chance(0.02) ? 8 : 2));
+    }
+
+    /** One direction of a connection. Packets arrive in order, as soon as they can. */
+    final class Pipe {
+        private final Host from;
+        private final Host to;
+        private final int powerCuts;
+        private final ArrayDeque<Runnable> packets = new ArrayDeque<>();
+        private long backOffNanos = RETRANSMIT_NANOS;
+
+        Pipe(Host from, Host to) {
+            this.from = from;
+            this.to = to;
+            this.powerCuts = from.powerCuts;
+        }
+
+        void send(Runnable packet) {
+            packets.add(packet);
+            if (packets.size() == 1) {
+                timeline.after(delay(), this::arrive);
+            }
+        }
+
+        private void arrive() {
+            boolean lost = !lossy.isEmpty() && (lossy.contains(from) || lossy.contains(to)) && timeline.chance(0.1);
+            if (!lost && reaches(from, to)) {
+                backOffNanos = RETRANSMIT_NANOS;
+                packets.element().run();
+                packets.remove();
+                if (!packets.isEmpty()) {
+                    timeline.after(delay() / 4, this::arrive);
+                }
+            } else if (from.powerCuts == powerCuts) {
+                timeline.after(backOffNanos, this::arrive);
+                backOffNanos *= 2;
+            }
+        }
+    }
+}

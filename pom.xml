@@ -19,6 +19,7 @@
     <module>api</module>
     <module>runtime</module>
     <module>controller</module>
+    <module>agent</module>
     <module>local</module>
     <module>check/record</module>
     <module>check/workload</module>

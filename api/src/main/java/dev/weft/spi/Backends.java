@@ -38,7 +38,7 @@ public final class Backends {
         Function<Path, Session> agent = connector;
         if (agent == null) {
             throw new IllegalStateException("Weft.connect needs Weft's agent, which adapts classes as they load."
-                    + " Start this JVM with -javaagent:PATH/weft-runtime.jar.");
+                    + " Start this JVM with -javaagent:PATH/weft-agent.jar.");
         }
         return agent.apply(clusterDir);
     }

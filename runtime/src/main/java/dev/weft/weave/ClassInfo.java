@@ -75,7 +75,7 @@ record ClassInfo(
 
     /** Stands in for a class that is not there, such as a library's optional dependency. */
     static ClassInfo missing(String name) {
-        return new ClassInfo(name, ClassFile.ACC_INTERFACE, Names.OBJECT, List.of(), List.of(), Set.of(), false, false);
+        return new ClassInfo(name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), false, false);
     }
 
     static boolean hasAnnotation(AttributedElement element, Class<?> annotation) {

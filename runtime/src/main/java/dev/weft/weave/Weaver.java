@@ -24,6 +24,9 @@ import java.util.Objects;
  * Polls}. A shareable class also gets an {@link Identity}, a constructor for blank instances, and {@link Prologues}.
  */
 final class Weaver {
+    /** The method that a class gets if it cannot be woven. */
+    static final String REFUSAL = "weft$refuse";
+
     private static final MethodTypeDesc BLANK = MethodTypeDesc.of(ConstantDescs.CD_void, Names.IDENTITY);
     private static final MethodTypeDesc EQUALS = MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object);
     private static final MethodTypeDesc HASH_CODE = MethodTypeDesc.of(ConstantDescs.CD_int);
@@ -134,12 +137,21 @@ final class Weaver {
         String message = Names.dotted(model.thisClass().asInternalName()) + " is refused: " + cause;
         ClassTransform drop = ClassTransform.dropping(element ->
                 element instanceof MethodModel method && method.methodName().equalsString(Names.INITIALISER));
-        return classFile.transformClass(
-                model,
-                drop.andThen(ClassTransform.endHandler(builder -> builder.withMethodBody(
-                        Names.INITIALISER, ConstantDescs.MTD_void, ClassFile.ACC_STATIC, code -> {
+        ClassTransform add = ClassTransform.endHandler(builder -> builder.withMethodBody(
+                        REFUSAL, ConstantDescs.MTD_void, ClassFile.ACC_STATIC | ADDED, code -> {
                             Names.hook(code.loadConstant(message), "refuse");
                             code.return_();
-                        }))));
+                        })
+                .withMethodBody(
+                        Names.INITIALISER,
+                        ConstantDescs.MTD_void,
+                        ClassFile.ACC_STATIC,
+                        code -> code.invokestatic(
+                                        model.thisClass().asSymbol(),
+                                        REFUSAL,
+                                        ConstantDescs.MTD_void,
+                                        (model.flags().flagsMask() & ClassFile.ACC_INTERFACE) != 0)
+                                .return_()));
+        return classFile.transformClass(model, drop.andThen(add));
     }
 }

@@ -34,7 +34,7 @@ public final class ForgetfulThreads implements Threads {
     private static final ThreadLocal<Frame> FRAME = new ThreadLocal<>();
 
     private final Map<Ref, Cell> cells = new ConcurrentHashMap<>();
-    Application application;
+    private Application application;
 
     private static final class Cell {
         final ReentrantLock monitor = new ReentrantLock();
@@ -43,6 +43,13 @@ public final class ForgetfulThreads implements Threads {
         Frame constructing;
         byte[] state;
         int frames;
+    }
+
+    public ObjectSpace install(AppCode code) {
+        ObjectSpace space = new ObjectSpace(code, this, "node");
+        application = space.application();
+        space.install();
+        return space;
     }
 
     private Cell cell(Ref ref) {

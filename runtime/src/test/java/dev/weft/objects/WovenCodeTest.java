@@ -15,11 +15,11 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /** Runs each public static method of the classes in {@code dev.weft.scenarios}, woven, on a fresh runtime. */
-class WovenCodeTest {
+public class WovenCodeTest {
     private static final AppCode CODE = AppCode.load(List.of(scenarios()));
 
     /** A class path with the scenarios alone, so that everything else stays unwoven. */
-    private static Path scenarios() {
+    public static Path scenarios() {
         try {
             Path root = Files.createTempDirectory(Path.of("target"), "scenarios");
             Path folder = Files.createDirectories(root.resolve("dev/weft/scenarios"));
@@ -56,10 +56,7 @@ class WovenCodeTest {
     }
 
     private static void run(Method scenario) throws Throwable {
-        ForgetfulThreads threads = new ForgetfulThreads();
-        try (ObjectSpace space = new ObjectSpace(CODE, threads, "node")) {
-            threads.application = space.application();
-            space.install();
+        try (ObjectSpace _ = new ForgetfulThreads().install(CODE)) {
             scenario.invoke(null);
         } catch (InvocationTargetException e) {
             throw new AssertionError(scenario.getName() + ": " + e.getCause(), e.getCause());

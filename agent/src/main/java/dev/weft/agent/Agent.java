@@ -1,0 +1,74 @@
+package dev.weft.agent;
+
+import dev.weft.Session;
+import dev.weft.config.ClusterConfig;
+import dev.weft.member.Member;
+import dev.weft.member.MemberOptions;
+import dev.weft.member.Routes;
+import dev.weft.model.Address;
+import dev.weft.objects.AppCode;
+import dev.weft.spi.Backends;
+import dev.weft.weave.Transformer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.instrument.Instrumentation;
+import java.net.InetAddress;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Weaves the JVM's classes from its start, and provides {@link dev.weft.Weft#connect}. */
+public final class Agent {
+    private static final Duration JOIN_LIMIT = Duration.ofSeconds(30);
+
+    private Agent() {}
+
+    public static void premain(@Nullable String options, Instrumentation instrumentation) throws URISyntaxException {
+        Set<Module> runtime = Set.of(Agent.class.getModule());
+        Map<String, Set<Module>> opens = Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime);
+        instrumentation.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
+        // The build renames this property with the library, so the user's own logging is untouched.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+        URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();
+        instrumentation.addTransformer(new Transformer(Path.of(jar.toURI())));
+        Backends.connectWith(Agent::connect);
+    }
+
+    private static Session connect(Path clusterDir) {
+        Member member = Member.start(options(clusterDir));
+        try {
+            member.awaitJoined(JOIN_LIMIT);
+        } catch (InterruptedException e) {
+            member.close();
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while joining the cluster in " + clusterDir, e);
+        } catch (RuntimeException e) {
+            member.close();
+            throw e;
+        }
+        return member::close;
+    }
+
+    /** The caller's context loader is the one that sees the application, also inside a Spring Boot jar. */
+    private static MemberOptions options(Path clusterDir) {
+        ClassLoader loader = Objects.requireNonNullElse(
+                Thread.currentThread().getContextClassLoader(), ClassLoader.getSystemClassLoader());
+        try {
+            ClusterConfig config = ClusterConfig.load(clusterDir);
+            InetAddress host = Routes.facing(config);
+            return MemberOptions.client(
+                    config,
+                    "client-" + ProcessHandle.current().pid(),
+                    Routes.machine(host),
+                    new Address(host.getHostAddress(), 0),
+                    new AppCode(loader, ""));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot reach the cluster in " + clusterDir + ": " + e.getMessage(), e);
+        }
+    }
+}

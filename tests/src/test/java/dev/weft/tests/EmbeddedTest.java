@@ -1,0 +1,86 @@
+package dev.weft.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.Session;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.local.Installation;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A user's own JVM, with no Weft on its class path but the API, and no option but the agent. */
+class EmbeddedTest {
+    static class Ledger {
+        long balance;
+
+        synchronized long add(long amount) {
+            return balance += amount;
+        }
+    }
+
+    @Shared
+    static class Account extends Ledger {}
+
+    static final class Client {
+        private Client() {}
+
+        public static void main(String[] args) {
+            // The superclass is in use before any shared class has loaded.
+            new Ledger().add(1);
+            for (int i = 0; i < 2; i++) {
+                try (Session _ = args.length == 0 ? Weft.runInProcess() : Weft.connect(Path.of(args[0]))) {
+                    Ledger account = Weft.get(Account.class, "embedded");
+                    synchronized (account) {
+                        account.balance += 10;
+                        System.out.println(
+                                "balance " + account.add(1) + " " + (account == Weft.get(Account.class, "embedded")));
+                    }
+                }
+            }
+        }
+    }
+
+    private static Command client(boolean withAgent, String... args) throws Exception {
+        Path api = Path.of(
+                Weft.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        if (withAgent) {
+            command.add("-javaagent:" + Installation.current().app("weft-agent"));
+        }
+        command.addAll(List.of("-cp", TestCluster.APP + File.pathSeparator + api, Client.class.getName()));
+        command.addAll(List.of(args));
+        return Command.start(new ProcessBuilder(command));
+    }
+
+    @Test
+    void connectsLeavesAndConnectsAgain() throws Exception {
+        try (TestCluster cluster = TestCluster.start("embedded", 3);
+                Command client = client(true, cluster.dir().toString())) {
+            assertThat(client.awaitSuccess()).containsSubsequence("balance 11 true", "balance 22 true");
+        }
+    }
+
+    @Test
+    void runsInProcessWithOrWithoutTheAgent() throws Exception {
+        for (boolean withAgent : List.of(false, true)) {
+            try (Command client = client(withAgent)) {
+                assertThat(client.awaitSuccess()).isEqualTo("balance 11 true\nbalance 11 true");
+            }
+        }
+    }
+
+    @Test
+    void saysThatConnectingNeedsTheAgent() throws Exception {
+        try (Command client = client(false, "anywhere")) {
+            assertThat(client.awaitExit()).isEqualTo(1);
+            assertThat(client.output()).contains("-javaagent");
+        }
+    }
+}

@@ -30,7 +30,8 @@ public final class Agent {
 
     public static void premain(@Nullable String options, Instrumentation instrumentation) throws URISyntaxException {
         Set<Module> runtime = Set.of(Agent.class.getModule());
-        Map<String, Set<Module>> opens = Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime);
+        Map<String, Set<Module>> opens =
+                Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime);
         instrumentation.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
         // The build renames this property with the library, so the user's own logging is untouched.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");

@@ -59,7 +59,10 @@ final class Bodies implements Application {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         Object body = identity.type.blank(identity);
         identity.body = body;
-        values.load(body, state);
+        catalog.filling(body, () -> {
+            values.load(body, state);
+            return 0;
+        });
         return body;
     }
 
@@ -108,12 +111,12 @@ final class Bodies implements Application {
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
-        return values.restore(body, state, keep);
+        return catalog.filling(body, () -> values.restore(body, state, keep));
     }
 
     @Override
     public boolean mustStay(Object body) {
         Identity identity = Identity.require(body);
-        return identity.holdsLocks() || identity.type.usesTransients(body);
+        return identity.spawned || identity.holdsLocks() || identity.type.usesTransients(body);
     }
 }

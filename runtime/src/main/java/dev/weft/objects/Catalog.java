@@ -8,11 +8,15 @@ import dev.weft.values.Values;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the names of shared objects and threads into Java objects, and back. */
 final class Catalog implements Values.References {
+    private static final ScopedValue<Identity> FILLING = ScopedValue.newInstance();
+
     private final ClassLoader loader;
     private final Function<ThreadId, LogicalThread<?>> threadHandles;
 
@@ -42,6 +46,14 @@ final class Catalog implements Values.References {
         return type;
     }
 
+    /** Reads state into a body. Its inner objects and lambdas get the body back, not a handle to it. */
+    long filling(Object body, LongSupplier read) {
+        Identity identity = Identity.require(body);
+        return identity.type.mayReachItself
+                ? ScopedValue.where(FILLING, identity).call(read::getAsLong)
+                : read.getAsLong();
+    }
+
     private SharedType find(String name) {
         try {
             return SharedType.of(Class.forName(name, false, loader));
@@ -59,7 +71,9 @@ final class Catalog implements Values.References {
 
     @Override
     public Object handle(Ref ref) {
-        return typeOf(ref).handle(ref);
+        SharedType type = typeOf(ref);
+        Identity filling = type.mayReachItself && FILLING.isBound() ? FILLING.get() : null;
+        return filling != null && filling.ref.equals(ref) ? Objects.requireNonNull(filling.body) : type.handle(ref);
     }
 
     @Override

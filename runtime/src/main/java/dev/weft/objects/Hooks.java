@@ -205,6 +205,14 @@ public final class Hooks {
 
     // The thread
 
+    /** Before code is handed to another thread, which may use the body's objects after the frame has ended. */
+    public static void spawning() {
+        Frame frame = ObjectSpace.frame();
+        if (frame != null) {
+            Identity.require(frame.body()).spawned = true;
+        }
+    }
+
     public static void poll() {
         if (Attention.wanted()) {
             tell(Threads::poll);

@@ -24,6 +24,9 @@ public final class Identity {
     /** Whether the runtime has said that this body is no longer the live one. */
     volatile boolean dropped;
 
+    /** Whether code in this body has started a thread or a task. */
+    volatile boolean spawned;
+
     /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
     @Nullable
     Frame cached;

@@ -31,6 +31,10 @@ public final class SharedType {
 
     final Class<?> type;
     final byte[] prefix;
+
+    /** False if its fields hold only numbers, JDK values and arrays of them. */
+    final boolean mayReachItself;
+
     private final MethodHandle constructor;
     private final MethodHandle blank;
     private final Map<String, Operation> byKey = new HashMap<>();
@@ -63,6 +67,8 @@ public final class SharedType {
             addInterfaces(owner, line);
         }
         line.forEach(this::addMembers);
+        mayReachItself =
+                byKey.values().stream().anyMatch(operation -> !operation.isMethod() && !isFlat(operation.fieldType()));
         unused = handle(Ref.of(prefix, ""));
     }
 
@@ -83,6 +89,12 @@ public final class SharedType {
             }
         }
         return Math.min(before, Long.SIZE - 1);
+    }
+
+    private static boolean isFlat(Class<?> type) {
+        return type.isArray()
+                ? isFlat(type.componentType())
+                : type.isPrimitive() || Immutables.isJdkValue(type.getName());
     }
 
     private static void addInterfaces(Class<?> type, Set<Class<?>> line) {

@@ -26,6 +26,13 @@ final class CallSites {
     private static final Set<String> BLOCKING_IN_QUEUES =
             Names.words("take takeFirst takeLast put putFirst putLast poll offer transfer get");
 
+    private static final Set<String> SPAWNING = Names.words(
+            "start startVirtualThread execute submit fork schedule scheduleAtFixedRate scheduleWithFixedDelay");
+    private static final Set<String> SPAWNERS = Names.words("""
+            java/lang/Thread java/lang/Thread$Builder java/util/Timer java/util/concurrent/Executor
+            java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
+            dev/weft/Weft""");
+
     private CallSites() {}
 
     /** Whether a call of this method is changed, so that a method reference to it must be too. */
@@ -33,6 +40,7 @@ final class CallSites {
         return in.purity.exposes(owner, name, type)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || blocks(owner, name)
+                || spawns(in.hierarchy, owner, name)
                 || REFLECTIVE.contains(owner)
                 || owner.equals(JDK_IDENTITY_MAP);
     }
@@ -43,6 +51,9 @@ final class CallSites {
         MethodTypeDesc type = call.typeSymbol();
         if (site.owner.purity.exposes(owner, name, type) && !interruptsItself(site, index, call)) {
             site.expose();
+        }
+        if (spawns(site.owner.hierarchy, owner, name)) {
+            site.hook("spawning");
         }
         if (awaitsCondition(owner, name)) {
             site.hook("checkpoint");
@@ -80,6 +91,12 @@ final class CallSites {
                         || (BLOCKING_IN_QUEUES.contains(name)
                                 && owner.matches(
                                         "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
+    }
+
+    /** Whether the call hands code to another thread. */
+    private static boolean spawns(Hierarchy hierarchy, String owner, String name) {
+        return (SPAWNING.contains(name) || name.endsWith("Async"))
+                && SPAWNERS.stream().anyMatch(type -> hierarchy.isSubtype(owner, type));
     }
 
     private static boolean awaitsCondition(String owner, String name) {

@@ -8,6 +8,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
+import org.jspecify.annotations.Nullable;
 
 /** Weaves field instructions: notes what a frame may have changed, and turns access to another object into a call. */
 final class FieldSites {
@@ -15,40 +16,76 @@ final class FieldSites {
 
     private FieldSites() {}
 
-    static void weave(MethodWeaver site, int index, FieldInstruction access) {
-        Hierarchy hierarchy = site.owner.hierarchy;
-        String owner = access.owner().asInternalName();
-        if (access.opcode() == Opcode.GETSTATIC || access.opcode() == Opcode.PUTSTATIC) {
-            boolean initialising = site.isNamed(Names.INITIALISER) && owner.equals(site.owner.info.name());
-            if (!initialising && site.owner.purity.exposes(access)) {
-                site.expose();
+    /** Notes once what the elements in this range would each note for their reads. */
+    static void noteReads(MethodWeaver site, int from, int to) {
+        for (int i = from; i <= to; i++) {
+            if (site.listing.at(i) instanceof FieldInstruction access && !isPut(access)) {
+                note(site, i, access);
             }
-            site.code.with(access);
-            return;
         }
-        FieldInfo field =
-                hierarchy.isWoven(owner) ? hierarchy.field(owner, access.name().stringValue()) : null;
-        boolean onThis = site.operands.input(index, 0).isThis;
-        if (field == null || !hierarchy.isShareable(field.owner()) || (onThis && !site.initialised)) {
-            site.code.with(access);
-            return;
+    }
+
+    static void weave(MethodWeaver site, int index, FieldInstruction access) {
+        if (isPut(access) || !site.readsNoted) {
+            note(site, index, access);
         }
-        if (!field.isState()) {
+        FieldInfo field = shareableField(site, index, access);
+        if (field == null || isOwn(site, index)) {
+            site.code.with(access);
+        } else if (isPut(access)) {
+            put(site, access, field, mask(site.owner.hierarchy, field, true));
+        } else {
+            get(
+                    site,
+                    access,
+                    field,
+                    mask(site.owner.hierarchy, field, false),
+                    new Uses(site.listing, site.operands).of(index));
+        }
+    }
+
+    /** Writes what needs no operand: exposure, and the mark for a field of the frame's own body. */
+    private static void note(MethodWeaver site, int index, FieldInstruction access) {
+        FieldInfo field = shareableField(site, index, access);
+        if (field != null ? !field.isState() : isStatic(access) && exposes(site, access)) {
             site.expose();
         }
-        boolean put = access.opcode() == Opcode.PUTFIELD;
-        long mask = mask(hierarchy, field, put);
-        if (onThis && site.frameSlot >= 0) {
-            if (mask != 0) {
-                site.code.aload(site.frameSlot).loadConstant(mask);
-                site.hook(put ? "written" : "reached");
-            }
-            site.code.with(access);
-        } else if (put) {
-            put(site, access, field, mask);
-        } else {
-            get(site, access, field, mask, new Uses(site.listing, site.operands).of(index));
+        long mask = field != null && isOwn(site, index) ? mask(site.owner.hierarchy, field, isPut(access)) : 0;
+        if (mask != 0) {
+            site.code.aload(site.frameSlot).loadConstant(mask);
+            site.hook(isPut(access) ? "written" : "reached");
         }
+    }
+
+    private static boolean exposes(MethodWeaver site, FieldInstruction access) {
+        boolean initialising =
+                site.isNamed(Names.INITIALISER) && access.owner().name().equalsString(site.owner.info.name());
+        return !initialising && site.owner.purity.exposes(access);
+    }
+
+    /** The instance field, if the instruction's object may be shared and can be shown to a hook. */
+    private static @Nullable FieldInfo shareableField(MethodWeaver site, int index, FieldInstruction access) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        String owner = access.owner().asInternalName();
+        if (isStatic(access)
+                || !hierarchy.isWoven(owner)
+                || (site.operands.input(index, 0).isThis && !site.initialised)) {
+            return null;
+        }
+        FieldInfo field = hierarchy.field(owner, access.name().stringValue());
+        return field != null && hierarchy.isShareable(field.owner()) ? field : null;
+    }
+
+    private static boolean isOwn(MethodWeaver site, int index) {
+        return site.frameSlot >= 0 && site.operands.input(index, 0).isThis;
+    }
+
+    private static boolean isStatic(FieldInstruction access) {
+        return access.opcode() == Opcode.GETSTATIC || access.opcode() == Opcode.PUTSTATIC;
+    }
+
+    private static boolean isPut(FieldInstruction access) {
+        return access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC;
     }
 
     /** A transient field is not saved, but may lead to anything that is. */

@@ -27,6 +27,7 @@ import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /** Writes one method anew, handing each instruction to the part that knows it. */
 final class MethodWeaver {
@@ -41,6 +42,9 @@ final class MethodWeaver {
 
     /** False in a constructor until it has called another: till then {@code this} cannot be passed to a hook. */
     boolean initialised;
+
+    /** True while writing a tight loop whose reads have been noted before it, where the JIT can keep them out. */
+    boolean readsNoted;
 
     /** The local that says whether this run of the method has exposed its thread. */
     private final int exposedSlot;
@@ -105,7 +109,14 @@ final class MethodWeaver {
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
         Monitors monitors = new Monitors(this);
         monitors.begin();
+        Map<Integer, Integer> loops = Polls.tightLoops(listing);
+        int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
+            if (loops.containsKey(i)) {
+                loopEnd = loops.get(i);
+                FieldSites.noteReads(this, i, loopEnd);
+            }
+            readsNoted = i <= loopEnd;
             if (handlers.get(i)) {
                 hook("pollInHandler");
             }

@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Where a method must poll, so that it can neither starve other threads nor outlive its thread's death. */
 final class Polls {
@@ -37,6 +39,30 @@ final class Polls {
             Opcode.IFGE);
 
     private Polls() {}
+
+    /** For each counted innermost loop that is entered only from just above: its first element, and its last. */
+    static Map<Integer, Integer> tightLoops(Listing listing) {
+        Map<Integer, Integer> loops = new HashMap<>();
+        for (int i = 0; i < listing.size(); i++) {
+            if (listing.at(i) instanceof BranchInstruction jump) {
+                int head = listing.position(jump.target());
+                if (head < i && isCountedLeaf(listing, head, i) && !isJumpedInto(listing, head, i)) {
+                    loops.put(head, i);
+                }
+            }
+        }
+        return loops;
+    }
+
+    private static boolean isJumpedInto(Listing listing, int head, int end) {
+        Stream<Label> outside = IntStream.range(0, listing.size())
+                .filter(i -> i < head || i > end)
+                .mapToObj(listing::at)
+                .flatMap(element -> Listing.targets(element).stream());
+        return Stream.concat(outside, listing.catches.stream().map(ExceptionCatch::handler))
+                .map(listing::position)
+                .anyMatch(target -> head <= target && target <= end);
+    }
 
     /** The jumps back, and the handlers of interrupts, because that is how a sleeping thread is told of its death. */
     static BitSet ordinary(Listing listing) {
@@ -98,7 +124,7 @@ final class Polls {
     }
 
     /** A {@code for} over an int with no loop or real call inside. It ends soon, and a poll would stop vectorisation. */
-    private static boolean isCountedLeaf(Listing listing, int head, int end) {
+    static boolean isCountedLeaf(Listing listing, int head, int end) {
         if (!(listing.at(listing.previous(end)) instanceof IncrementInstruction step)
                 || !(listing.at(listing.next(head)) instanceof LoadInstruction counter)
                 || counter.slot() != step.slot()) {

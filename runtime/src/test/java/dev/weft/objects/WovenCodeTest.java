@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -49,7 +51,9 @@ public class WovenCodeTest {
                     .toList();
             assertThat(methods).isNotEmpty();
             return methods.stream()
-                    .map(method -> DynamicTest.dynamicTest(name + "." + method.getName(), () -> run(method)));
+                    .map(method -> DynamicTest.dynamicTest(
+                            name + "." + method.getName(),
+                            () -> assertTimeoutPreemptively(Duration.ofMinutes(1), () -> run(method))));
         } catch (ClassNotFoundException e) {
             throw new AssertionError(e);
         }

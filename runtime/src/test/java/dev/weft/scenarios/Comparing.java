@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicStampedReference;
 import java.util.function.Supplier;
 
 /** Handles to one object are one object. */
+@SuppressWarnings("UnnecessaryAsync")
 public final class Comparing {
     private Comparing() {}
 

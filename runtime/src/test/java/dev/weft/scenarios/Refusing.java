@@ -69,7 +69,7 @@ public final class Refusing {
         private static final Logger LOG = LoggerFactory.getLogger(Fine.class);
         private static final List<Point> CORNERS = List.of(new Point(0, 0));
         private static final Comparator<Point> ORDER =
-                Comparator.comparingInt(Point::x).thenComparing(Point::y);
+                Comparator.comparingInt(Point::x).thenComparingInt(Point::y);
         private static final int[] PRIMES = {2, 3, 5};
 
         @PerProcess

@@ -54,6 +54,21 @@ public final class Saving {
                 case "reflection" -> State.class.getDeclaredField("count").setInt(this, 8);
                 case "lambda thread" -> runAndJoin(() -> names.add("lambda"));
                 case "inner thread" -> runAndJoin(new Tally()::add);
+                case "saved inner thread" -> runAndJoin(tally::add);
+                case "loop" -> {
+                    for (int i = 0; i < table.length; i++) {
+                        table[i] = i;
+                    }
+                }
+                case "loop after a branch" -> {
+                    int i = 0;
+                    if (count > 0) {
+                        i++;
+                    }
+                    for (; i < 2; i++) {
+                        table[i] = i;
+                    }
+                }
                 case "parallel" ->
                     java.util.stream.LongStream.range(0, 100).parallel().forEach(i -> atomic.addAndGet(i));
                 default -> scratch++;
@@ -85,6 +100,8 @@ public final class Saving {
     public static void marksFieldsHoweverTheyAreReached() throws Exception {
         assertThat(after("inherited")).isEqualTo("[] 0 0 0 2 0");
         assertThat(after("array")).isEqualTo("[] 1 0 0 0 0");
+        assertThat(after("loop")).isEqualTo("[] 1 0 0 0 0");
+        assertThat(after("loop after a branch")).isEqualTo("[] 1 0 0 0 0");
         assertThat(after("nestmate")).isEqualTo("[nestmate] 0 0 0 0 0");
         assertThat(after("inner")).isEqualTo("[inner] 0 0 1 0 0");
         assertThat(after("varhandle")).isEqualTo("[] 0 0 9 0 0");
@@ -94,7 +111,39 @@ public final class Saving {
     public static void savesWhatOtherThreadsDoInsideTheObject() throws Exception {
         assertThat(after("lambda thread")).isEqualTo("[lambda] 0 0 0 0 0");
         assertThat(after("inner thread")).isEqualTo("[inner] 0 0 1 0 0");
+        assertThat(after("saved inner thread")).isEqualTo("[inner] 0 0 1 0 0");
         assertThat(after("parallel")).isEqualTo("[] 0 4950 0 0 0");
+    }
+
+    @Shared
+    static class Mailbox {
+        private final java.util.concurrent.BlockingQueue<String> queue =
+                new java.util.concurrent.LinkedBlockingQueue<>();
+        private String received = "";
+
+        void listen() {
+            var mine = queue;
+            Thread.ofPlatform().daemon().start(new java.util.concurrent.FutureTask<>(() -> receive(mine.take())));
+        }
+
+        synchronized String receive(String letter) {
+            received = letter;
+            notifyAll();
+            return letter;
+        }
+
+        synchronized String post(String letter) throws InterruptedException {
+            queue.add(letter);
+            while (received.isEmpty()) {
+                wait();
+            }
+            return received;
+        }
+    }
+
+    public static void keepsABodyThatHasStartedAThread() throws Exception {
+        Weft.get(Mailbox.class, "m").listen();
+        assertThat(Weft.get(Mailbox.class, "m").post("hello")).isEqualTo("hello");
     }
 
     public static void keepsABodyWhoseTransientFieldIsInUse() throws Exception {

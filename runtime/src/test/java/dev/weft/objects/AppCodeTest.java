@@ -1,0 +1,68 @@
+package dev.weft.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.Weft;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.constant.ClassDesc;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AppCodeTest {
+    @TempDir
+    Path dir;
+
+    private Path jar(String name, long time, String classPath, String className) throws IOException {
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+        manifest.getMainAttributes().putValue("Class-Path", classPath);
+        Path jar = dir.resolve(name);
+        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
+            JarEntry entry = new JarEntry(className.replace('.', '/') + ".class");
+            entry.setTime(time);
+            out.putNextEntry(entry);
+            out.write(ClassFile.of().build(ClassDesc.of(className), _ -> {}));
+        }
+        return jar;
+    }
+
+    private static String digest(Path jar) {
+        return AppCode.load(List.of(jar)).digest();
+    }
+
+    @Test
+    void digestsOnlyTheClasses() throws IOException {
+        assertThat(digest(jar("a.jar", 1_000_000_000_000L, "", "app.A")))
+                .isEqualTo(digest(jar("b.jar", 1_500_000_000_000L, "", "app.A")))
+                .isNotEqualTo(digest(jar("c.jar", 1_000_000_000_000L, "", "app.B")));
+    }
+
+    @Test
+    void prefersTheApplicationsLibrariesButNeverItsCopyOfWeft() throws Exception {
+        jar("my lib.jar", 0, "api.jar", "org.slf4j.Logger");
+        jar("api.jar", 0, "app.jar", "dev.weft.Weft");
+        ClassLoader loader = AppCode.load(List.of(jar("app.jar", 0, "absent.jar my%20lib.jar", "app.A")))
+                .loader();
+        assertThat(loader.loadClass("org.slf4j.Logger").getClassLoader()).isSameAs(loader);
+        assertThat(loader.loadClass("dev.weft.Weft")).isSameAs(Weft.class);
+    }
+
+    @Test
+    void namesAMissingOrBrokenJar() throws IOException {
+        assertThatThrownBy(() -> digest(dir.resolve("absent.jar")))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("absent.jar does not exist");
+        Path text = Files.writeString(dir.resolve("text.jar"), "not a jar");
+        assertThatThrownBy(() -> digest(text))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("text.jar is not a readable jar");
+    }
+}

@@ -55,7 +55,7 @@ public class WovenCodeTest {
                             name + "." + method.getName(),
                             () -> assertTimeoutPreemptively(Duration.ofMinutes(1), () -> run(method))));
         } catch (ClassNotFoundException e) {
-            throw new AssertionError(e);
+            throw new LinkageError(e.getMessage(), e);
         }
     }
 

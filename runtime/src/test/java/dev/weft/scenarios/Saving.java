@@ -33,7 +33,7 @@ public final class Saving {
             try {
                 return MethodHandles.lookup().findVarHandle(State.class, "count", int.class);
             } catch (ReflectiveOperationException e) {
-                throw new AssertionError(e);
+                throw new LinkageError(e.getMessage(), e);
             }
         }
 

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Polls and exposure: how the runtime keeps watch on running code. */
+@SuppressWarnings("WaitNotInLoop")
 public final class Watching {
     private static int outside;
 

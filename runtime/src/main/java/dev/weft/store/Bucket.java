@@ -16,8 +16,11 @@ final class Bucket {
     /** A longer value gets an array of its own. */
     static final int MAX_INLINE = 4096;
 
+    /** A full-grown bucket's array. It is kept through repacks and splits, so that a growing table leaves no old garbage. */
+    static final int PAGE_BYTES = 64 << 10;
+
     /** A bucket splits when its entries take more than this. */
-    static final int MAX_BYTES = 128 << 10;
+    static final int MAX_BYTES = PAGE_BYTES / 8 * 7;
 
     private static final int HEADER = 8;
     private static final int MAX_ENTRIES = 352;
@@ -137,17 +140,20 @@ final class Bucket {
         }
     }
 
-    /** A new bucket with the entries that have this next bit of the hash. */
-    Bucket half(int bit) {
-        Bucket half = new Bucket(depth + 1);
-        half.reserve(liveBytes / 2);
+    /** Two buckets that take this one's place, by the next bit of the hash. */
+    Bucket[] split() {
+        Bucket[] halves = {new Bucket(depth + 1), new Bucket(depth + 1)};
+        halves[0].data = data;
+        halves[1].data = new byte[data.length];
+        data = Arrays.copyOf(data, end);
         for (int slot = 0; slot < slots.length; slot++) {
-            if (slots[slot] != 0 && (hash(slot) >>> (31 - depth) & 1) == bit) {
+            if (slots[slot] != 0) {
+                Bucket half = halves[hash(slot) >>> (31 - depth) & 1];
                 Large own = large(slot);
                 half.put(-1, hash(slot), key(slot), own == null ? value(slot) : Slice.of(Bytes.NONE), own);
             }
         }
-        return half;
+        return halves;
     }
 
     /** Each entry's unsigned hash, shifted left by 31, with its slot in the low bits; ascending. */
@@ -220,10 +226,12 @@ final class Bucket {
     /** Closes the gaps and leaves room for that many bytes. The array stays if it suits, as it is old to the collector. */
     private void repack(int more) {
         int needed = liveBytes + more;
-        boolean suits = needed + needed / 16 <= data.length && data.length <= needed * 2;
+        int roomy = needed + needed / 16;
+        int wanted = roomy > PAGE_BYTES || roomy == 0 ? roomy : Math.min(PAGE_BYTES, Integer.highestOneBit(roomy) * 2);
+        boolean suits = roomy <= data.length && data.length <= wanted;
         byte[] old = suits ? Arrays.copyOf(data, end) : data;
         if (!suits) {
-            data = new byte[needed + needed / 4];
+            data = new byte[wanted];
         }
         end = 0;
         for (int slot = 0; slot < slots.length; slot++) {

@@ -99,8 +99,9 @@ final class Table {
             }
             int width = 1 << (depth - bucket.depth);
             int first = index(hash) & -width;
-            Arrays.fill(directory, first, first + width / 2, bucket.half(0));
-            Arrays.fill(directory, first + width / 2, first + width, bucket.half(1));
+            Bucket[] halves = bucket.split();
+            Arrays.fill(directory, first, first + width / 2, halves[0]);
+            Arrays.fill(directory, first + width / 2, first + width, halves[1]);
             buckets++;
         }
     }

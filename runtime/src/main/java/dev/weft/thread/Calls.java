@@ -65,7 +65,7 @@ final class Calls {
             if (strand.footprint.through(site.self) == 0) {
                 strand.footprint.push(site.self, 0);
             }
-            call = new Strand.Outcall(target, strand.outcall, strand.footprint.size());
+            call = new Strand.Outcall(target, strand.outcall, strand.footprint.size(), route.op == Op.ENTER);
             strand.outcall = call;
             count(target, 1);
             site.send(

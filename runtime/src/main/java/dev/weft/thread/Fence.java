@@ -173,7 +173,7 @@ final class Fence {
 
     private long goneFrom(Strand strand) {
         for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
-            if (call.reply == null && site.isGone(call.target)) {
+            if ((call.reply == null || call.enters) && site.isGone(call.target)) {
                 return call.target;
             }
         }

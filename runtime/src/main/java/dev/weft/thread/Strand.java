@@ -27,10 +27,14 @@ final class Strand implements Loop.Gate {
         /** The footprint's size when the call left. */
         final int footprint;
 
+        /** It asks for a monitor, so its target matters even after the reply, until the footprint has the hold. */
+        final boolean enters;
+
         @Nullable
         Reply reply;
 
-        Outcall(long target, @Nullable Outcall outer, int footprint) {
+        Outcall(long target, @Nullable Outcall outer, int footprint, boolean enters) {
+            this.enters = enters;
             this.target = target;
             this.outer = outer;
             this.footprint = footprint;

@@ -23,6 +23,7 @@ public final class Placer {
 
     private final int firstNodes;
     private final List<Node> nodes;
+    private final Draft draft;
     private final Entry[] entries;
     private final Map<String, Integer> byName = new HashMap<>();
     private final Map<Long, Integer> byIncarnation = new HashMap<>();
@@ -46,8 +47,8 @@ public final class Placer {
         this.layout = layout;
         this.firstNodes = firstNodes;
         nodes = new ArrayList<>(layout.nodes());
-        entries = new Entry[layout.count()];
-        Arrays.setAll(entries, layout::entry);
+        draft = new Draft(layout);
+        entries = draft.entries();
         for (Node node : nodes) {
             byName.put(node.name(), node.id());
             if (node.live()) {
@@ -93,7 +94,7 @@ public final class Placer {
                 set(line.shard(), entry.brokenOff());
             }
         }
-        for (int shard = 0; shard < entries.length; shard++) {
+        for (int shard : draft.shards(id)) {
             Entry entry = entries[shard];
             if (!entry.target().isEmpty() && entry.voters().contains(id)) {
                 set(shard, entry.cancelled()); // it was planned around this voter's absence
@@ -109,11 +110,11 @@ public final class Placer {
         }
         int id = known;
         set(nodes.get(id).gone());
-        for (int shard = 0; shard < entries.length; shard++) {
+        for (int shard : draft.shards(id)) {
             Entry entry = entries[shard];
             if (entry.primary() == id || entry.giver() == id) {
                 set(shard, entry.brokenOff());
-            } else if (entry.involves(id)) {
+            } else {
                 set(
                         shard,
                         entry.cancelled()
@@ -185,7 +186,8 @@ public final class Placer {
      * writes may be lost. Returns how many shards that is.
      */
     public int acceptDataLoss() {
-        int salvaged = placed() ? new Planner(nodes, entries, this::set).salvage() : 0;
+        int salvaged = placed() ? new Planner(nodes, draft).salvage() : 0;
+        changed |= salvaged > 0;
         LOG.warn("By an operator's command, {} shards go on from whatever copies are left", salvaged);
         return salvaged;
     }
@@ -196,14 +198,14 @@ public final class Placer {
             return Outcome.UNCHANGED;
         }
         if (placed()) {
-            new Planner(nodes, entries, this::set).plan();
+            new Planner(nodes, draft).plan();
         } else if (nodes.stream().filter(Node::open).count() >= Math.max(1, firstNodes)) {
-            Ring.place(nodes.stream().filter(Node::open).toList(), entries);
+            Ring.place(nodes.stream().filter(Node::open).toList(), draft);
         }
         boolean fenced = false;
         for (int shard = 0; shard < entries.length; shard++) {
             if (entries[shard].uncommitted()) {
-                entries[shard] = entries[shard].at(epoch);
+                draft.set(shard, entries[shard].at(epoch));
                 fenced |= entries[shard].fence() == epoch;
             }
         }
@@ -254,17 +256,15 @@ public final class Placer {
     /** Whether the node is being drained and has nothing left, so that it can be stopped. */
     public boolean drained(String name) {
         Integer id = byName.get(name);
-        return id != null
-                && nodes.get(id).draining()
-                && Arrays.stream(entries).noneMatch(entry -> entry.involves((int) id));
+        return id != null && nodes.get(id).draining() && draft.shards(id).length == 0;
     }
 
     /** Whether evicting the incarnation would leave some shard with fewer than two live copies. */
     public boolean critical(long incarnation) {
         Integer id = byIncarnation.get(incarnation);
         return id != null
-                && Arrays.stream(entries)
-                        .map(Entry::voters)
+                && Arrays.stream(draft.shards(id))
+                        .mapToObj(shard -> entries[shard].voters())
                         .anyMatch(voters -> voters.contains((int) id)
                                 && voters.intStream()
                                                 .filter(voter ->
@@ -291,7 +291,7 @@ public final class Placer {
     }
 
     private void set(int shard, Entry entry) {
-        entries[shard] = entry;
+        draft.set(shard, entry);
         changed = true;
     }
 }

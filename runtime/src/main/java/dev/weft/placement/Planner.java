@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 
 /**
@@ -25,30 +27,28 @@ final class Planner {
 
     private final List<Node> nodes;
     private final Entry[] entries;
-    private final Editor editor;
-    private final Tally tally;
+    private final Draft draft;
     private final int wanted;
     private final int[] transfers;
+    private final int[] machineOf;
 
     /** Open nodes, fewest copies first. */
     private final TreeSet<Integer> lightest;
 
     private final long machines;
 
-    /** Takes the planner's decisions. */
-    interface Editor {
-        void set(int shard, Entry entry);
-    }
-
-    Planner(List<Node> nodes, Entry[] entries, Editor editor) {
+    Planner(List<Node> nodes, Draft draft) {
         this.nodes = nodes;
-        this.entries = entries;
-        this.editor = editor;
-        tally = new Tally(nodes.size(), entries);
+        this.draft = draft;
+        entries = draft.entries();
+        Map<String, Integer> machineIds = new HashMap<>();
+        machineOf = nodes.stream()
+                .mapToInt(node -> machineIds.computeIfAbsent(node.machine(), _ -> machineIds.size()))
+                .toArray();
         wanted = copiesWanted(nodes);
         transfers = new int[nodes.size()];
         Arrays.stream(entries).forEach(this::countTransfer);
-        lightest = new TreeSet<>(Comparator.<Integer>comparingInt(tally::copies).thenComparingInt(id -> id));
+        lightest = new TreeSet<>(Comparator.<Integer>comparingInt(draft::copies).thenComparingInt(id -> id));
         nodes.stream().filter(Node::open).forEach(node -> lightest.add(node.id()));
         machines =
                 nodes.stream().filter(Node::open).map(Node::machine).distinct().count();
@@ -76,14 +76,14 @@ final class Planner {
             return;
         }
         // Taking from the heaviest first spares a second move to make up for the first.
-        int mean = lightest.stream().mapToInt(tally::copies).sum() / lightest.size();
+        int mean = lightest.stream().mapToInt(draft::copies).sum() / lightest.size();
         for (int atLeast : new int[] {mean + 2, mean + 1, 0}) {
             if (evenCopies(atLeast)) {
                 return;
             }
         }
         if (Arrays.stream(entries).allMatch(entry -> entry.target().isEmpty())) {
-            new PrimaryBalancer(nodes, entries, tally, this::set).balance();
+            new PrimaryBalancer(nodes, draft).balance();
         }
     }
 
@@ -171,23 +171,22 @@ final class Planner {
     /** Returns whether any node with at least that many copies has one to give. */
     private boolean evenCopies(int atLeast) {
         boolean found = false;
-        for (int shard = 0; shard < entries.length; shard++) {
-            Entry entry = entries[shard];
-            if (!entry.serving() || !entry.still()) {
-                continue;
+        for (int node : List.copyOf(lightest).reversed()) {
+            if (!hasSurplus(node, atLeast)) {
+                break;
             }
-            for (int voter : entry.voters()) {
-                int load = tally.copies(voter);
-                if (voter != entry.primary()
-                        && load >= atLeast
-                        && load - 2 >= tally.copies(lightest.first())
-                        && add(shard, without(entry.voters(), voter), spread(entry.voters()), load - 2)) {
-                    found = true;
-                    break;
+            for (int shard : draft.shards(node)) {
+                Entry entry = entries[shard];
+                if (entry.serving() && entry.still() && entry.primary() != node && hasSurplus(node, atLeast)) {
+                    found |= add(shard, without(entry.voters(), node), spread(entry.voters()), draft.copies(node) - 2);
                 }
             }
         }
         return found;
+    }
+
+    private boolean hasSurplus(int node, int atLeast) {
+        return draft.copies(node) >= Math.max(atLeast, draft.copies(lightest.first()) + 2);
     }
 
     /** Returns whether there is a node to add to those kept. The move starts only if both its ends have room. */
@@ -211,14 +210,14 @@ final class Planner {
         int searched = 0;
         boolean needsNewMachine = minSpread > spread(kept) || machines > spread(kept);
         for (int node : lightest) {
-            int load = tally.copies(node);
-            if (load > maxLoad || (best != Node.NONE && (load > tally.copies(best) || ++searched > PARTNER_SEARCH))) {
+            int load = draft.copies(node);
+            if (load > maxLoad || (best != Node.NONE && (load > draft.copies(best) || ++searched > PARTNER_SEARCH))) {
                 break;
             }
             if (barred.contains(node) || (needsNewMachine && onMachineOf(kept, node))) {
                 continue;
             }
-            int rank = (transfers[node] < TRANSFERS ? 2 : 0) + (tally.partners(kept, node) ? 1 : 0);
+            int rank = (transfers[node] < TRANSFERS ? 2 : 0) + (draft.partners(kept, node) ? 1 : 0);
             if (rank > bestRank) {
                 best = node;
                 bestRank = rank;
@@ -231,7 +230,7 @@ final class Planner {
         return Collections.min(
                 candidates,
                 Comparator.<Integer, Boolean>comparing(id -> !nodes.get(id).open())
-                        .thenComparingInt(tally::primaries));
+                        .thenComparingInt(draft::primaries));
     }
 
     /** A move that waits for its shard to recover takes no room. */
@@ -246,17 +245,16 @@ final class Planner {
 
     private void set(int shard, Entry next) {
         Entry before = entries[shard];
-        IntList affected = new IntArrayList(Tally.eventualVoters(before));
-        affected.addAll(Tally.eventualVoters(next));
+        IntList affected = new IntArrayList(Draft.eventualVoters(before));
+        affected.addAll(Draft.eventualVoters(next));
         affected.forEach((int node) -> lightest.remove(node));
-        tally.replace(shard, before, next);
+        draft.set(shard, next);
         affected.intStream().filter(node -> nodes.get(node).open()).forEach(lightest::add);
-        editor.set(shard, next);
     }
 
     private boolean onMachineOf(IntList others, int node) {
         for (int i = 0; i < others.size(); i++) {
-            if (nodes.get(others.getInt(i)).machine().equals(nodes.get(node).machine())) {
+            if (machineOf[others.getInt(i)] == machineOf[node]) {
                 return true;
             }
         }
@@ -267,18 +265,28 @@ final class Planner {
     private int spread(IntList ids) {
         int spread = 0;
         for (int i = 0; i < ids.size(); i++) {
-            spread += onMachineOf(ids.subList(0, i), ids.getInt(i)) ? 0 : 1;
+            int first = 0;
+            while (machineOf[ids.getInt(first)] != machineOf[ids.getInt(i)]) {
+                first++;
+            }
+            spread += first == i ? 1 : 0;
         }
         return spread;
     }
 
+    /** Every round asks this for every shard, so it makes nothing when all are live. */
     private IntList live(IntList ids) {
-        return IntImmutableList.toList(
-                ids.intStream().filter(id -> nodes.get(id).live()));
+        IntList live = ids;
+        for (int i = 0; i < ids.size(); i++) {
+            live = nodes.get(ids.getInt(i)).live() ? live : without(live, ids.getInt(i));
+        }
+        return live;
     }
 
     private static IntList without(IntList ids, int removed) {
-        return IntImmutableList.toList(ids.intStream().filter(id -> id != removed));
+        IntList rest = new IntArrayList(ids);
+        rest.rem(removed);
+        return new IntImmutableList(rest);
     }
 
     private static IntList with(IntList ids, int added) {

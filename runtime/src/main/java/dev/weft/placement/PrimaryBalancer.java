@@ -16,8 +16,7 @@ final class PrimaryBalancer {
 
     private final List<Node> nodes;
     private final Entry[] entries;
-    private final Tally tally;
-    private final Planner.Editor editor;
+    private final Draft draft;
 
     /** Nodes that are in a hand-over, or from which a search by a heavier node found nothing. */
     private final boolean[] taken;
@@ -26,11 +25,10 @@ final class PrimaryBalancer {
     private record Link(
             int node, int shard, int length, @Nullable Link previous) {}
 
-    PrimaryBalancer(List<Node> nodes, Entry[] entries, Tally tally, Planner.Editor editor) {
+    PrimaryBalancer(List<Node> nodes, Draft draft) {
         this.nodes = nodes;
-        this.entries = entries;
-        this.tally = tally;
-        this.editor = editor;
+        entries = draft.entries();
+        this.draft = draft;
         taken = new boolean[nodes.size()];
     }
 
@@ -44,14 +42,14 @@ final class PrimaryBalancer {
         List<Integer> heaviest = nodes.stream()
                 .filter(Node::open)
                 .map(Node::id)
-                .sorted(Comparator.comparingInt(id -> -tally.primaries(id)))
+                .sorted(Comparator.comparingInt(id -> -draft.primaries(id)))
                 .toList();
-        int least = tally.primaries(heaviest.getLast());
+        int least = draft.primaries(heaviest.getLast());
         for (int node : heaviest) {
-            if (!taken[node] && tally.primaries(node) - 2 >= least) {
+            if (!taken[node] && draft.primaries(node) - 2 >= least) {
                 for (Link link = search(node); link != null && link.length > 0; link = link.previous) {
                     taken[link.node] = true;
-                    editor.set(link.shard, entries[link.shard].withSuccessor(link.node));
+                    draft.set(link.shard, entries[link.shard].withSuccessor(link.node));
                 }
                 taken[node] = true;
             }
@@ -63,7 +61,7 @@ final class PrimaryBalancer {
         taken[source] = true;
         for (int next = 0; next < reached.size() && reached.get(next).length < LONGEST_CHAIN; next++) {
             Link from = reached.get(next);
-            for (int shard : tally.shards(from.node)) {
+            for (int shard : draft.shards(from.node)) {
                 Entry entry = entries[shard];
                 boolean movable = entry.primary() == from.node && entry.serving() && entry.still();
                 for (int voter : movable ? entry.voters() : IntList.of()) {
@@ -71,7 +69,7 @@ final class PrimaryBalancer {
                         continue;
                     }
                     Link link = new Link(voter, shard, from.length + 1, from);
-                    if (tally.primaries(voter) <= tally.primaries(source) - 2) {
+                    if (draft.primaries(voter) <= draft.primaries(source) - 2) {
                         reached.forEach(passed -> taken[passed.node] = false);
                         return link;
                     }

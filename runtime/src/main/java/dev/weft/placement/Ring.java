@@ -15,7 +15,8 @@ import java.util.TreeMap;
 final class Ring {
     private Ring() {}
 
-    static void place(List<Node> nodes, Entry[] entries) {
+    static void place(List<Node> nodes, Draft draft) {
+        Entry[] entries = draft.entries();
         List<Node> ring = arrange(nodes);
         int copies = Math.min(Planner.COPIES, ring.size());
         long machines = ring.stream().map(Node::machine).distinct().count();
@@ -34,9 +35,11 @@ final class Ring {
                     chosen.add(next);
                 }
             }
-            entries[shard] = entries[shard]
-                    .withVoters(IntImmutableList.toList(chosen.stream().mapToInt(Node::id)))
-                    .ledBy(chosen.getFirst().id());
+            draft.set(
+                    shard,
+                    entries[shard]
+                            .withVoters(IntImmutableList.toList(chosen.stream().mapToInt(Node::id)))
+                            .ledBy(chosen.getFirst().id()));
         }
     }
 

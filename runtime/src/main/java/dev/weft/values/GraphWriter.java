@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one graph, depth first. Runs no application code. Used once, by one thread. */
+/** Writes one graph, depth first. Calls the application only to list the keys of a library's hash table and for a stack trace. Used once, by one thread. */
 final class GraphWriter {
     /** The most places that a graph's ArrayBlockingQueues may have: empty ones take memory, but no bytes. */
     static final int MAX_QUEUE_PLACES = 1 << 22;

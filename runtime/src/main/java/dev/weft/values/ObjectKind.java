@@ -64,7 +64,7 @@ final class ObjectKind extends Kind {
         if (Modifier.isAbstract(type.getModifiers())) {
             throw new Unfit(type.getName() + " is abstract");
         }
-        boolean transientToo = naming.form() == Layout.Form.OBJECT && Quirk.serialisesItself(type);
+        boolean transientToo = naming.form() == Layout.Form.OBJECT && Quirk.savesTransients(type);
         List<Field> fields = new ArrayList<>();
         List<Consumer<Node>> transients = new ArrayList<>();
         Map<String, Integer> uses = new HashMap<>();

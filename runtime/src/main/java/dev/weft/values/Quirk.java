@@ -2,9 +2,12 @@ package dev.weft.values;
 
 import java.io.Serializable;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
@@ -25,16 +28,24 @@ interface Quirk {
                 && type.getName().endsWith("SetFromMap")) {
             return new SetFromMap(Slot.of(type, "m"), Slot.of(type, "s"));
         }
-        boolean hashes = (Map.class.isAssignableFrom(type) && !SortedMap.class.isAssignableFrom(type))
-                || (Set.class.isAssignableFrom(type) && !SortedSet.class.isAssignableFrom(type));
+        boolean hashes = Refusals.isAny(type, Map.class, Collection.class)
+                && !Refusals.isAny(type, List.class, Queue.class, SortedMap.class, SortedSet.class)
+                && Arrays.stream(references)
+                        .anyMatch(slot -> slot.field.getType().isArray());
         return hashes && serialisesItself(type) ? new OwnHashTable() : null;
+    }
+
+    /** Whether {@code transient} marks data here. A library's collection passes the habit on to its inner views. */
+    static boolean savesTransients(Class<?> type) {
+        boolean inner = type.isMemberClass() && !Modifier.isStatic(type.getModifiers());
+        return serialisesItself(type) || (inner && Refusals.isAny(type, Map.class, Collection.class));
     }
 
     /**
      * Whether a library's class has serialisation code of its own. In such a class {@code transient} marks the data
      * that this code writes, not data to leave out, so skipping those fields would empty the object.
      */
-    static boolean serialisesItself(Class<?> type) {
+    private static boolean serialisesItself(Class<?> type) {
         if (!Serializable.class.isAssignableFrom(type) || Throwable.class.isAssignableFrom(type)) {
             return false;
         }
@@ -80,7 +91,7 @@ interface Quirk {
     record OwnHashTable() implements Quirk {
         @Override
         public void beforeWrite(Object value, @Nullable Object[] parts) {
-            for (Object key : value instanceof Map<?, ?> map ? map.keySet() : (Set<?>) value) {
+            for (Object key : value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) value) {
                 if (key != null
                         && !(key instanceof String || key instanceof UUID)
                         && Primitive.ofBox(key.getClass()) == Primitive.NONE) {

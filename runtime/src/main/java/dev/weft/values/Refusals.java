@@ -57,7 +57,7 @@ final class Refusals {
         return new Unfit("this " + view.getClass().getName() + " " + liveView());
     }
 
-    private static boolean isAny(Class<?> type, Class<?>... supertypes) {
+    static boolean isAny(Class<?> type, Class<?>... supertypes) {
         return Arrays.stream(supertypes).anyMatch(supertype -> supertype.isAssignableFrom(type));
     }
 

@@ -2,10 +2,11 @@ package dev.weft.values;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 
-/** Prints what the codec's part of one hop costs. Not a test: docs/internals/value-format.md has the command. */
+/** Prints the CPU time of the codec's part of one hop. Not a test: docs/internals/value-format.md has the command. */
 final class CodecBenchmark {
     private static final int ROUNDS = 7;
     private static final int TIMES = 2_000_000;
@@ -21,12 +22,11 @@ final class CodecBenchmark {
 
     public static void main(String[] args) {
         Counter counter = new Counter();
-        long start = System.nanoTime();
+        long start = cpuNanos();
         ValueCodec codec = new Codecs().codec;
         byte[] state = codec.save(counter);
         codec.load(counter, state);
-        System.out.printf(
-                "first save and load: %d ms, %d bytes%n", (System.nanoTime() - start) / 1_000_000, state.length);
+        System.out.printf("first save and load: %d ms, %d bytes%n", (cpuNanos() - start) / 1_000_000, state.length);
 
         Object[] arguments = {new Order("S-1742", "kestrel-north", 12, List.of("Hull", "Leeds", "York"))};
         Out out = new Out(1024);
@@ -39,14 +39,18 @@ final class CodecBenchmark {
         time("read", () -> codec.read(new In(out.array(), 0, out.size())));
     }
 
+    private static long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
     private static void time(String name, Runnable step) {
         long[] nanos = new long[ROUNDS];
         for (int round = 0; round < ROUNDS; round++) {
-            long start = System.nanoTime();
+            long start = cpuNanos();
             for (int i = 0; i < TIMES; i++) {
                 step.run();
             }
-            nanos[round] = (System.nanoTime() - start) / TIMES;
+            nanos[round] = (cpuNanos() - start) / TIMES;
         }
         Arrays.sort(nanos);
         System.out.printf("%s: %d ns%n", name, nanos[ROUNDS / 2]);

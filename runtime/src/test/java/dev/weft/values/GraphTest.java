@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.weft.RefusedError;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -221,7 +222,26 @@ class GraphTest {
 
     /** Written as libraries write their collections: the data is transient, and writeObject writes it. */
     static class Bag implements Serializable {
-        transient List<String> items = new ArrayList<>(List.of("a"));
+        transient List<String> items = new ArrayList<>();
+        final transient List<String> view = new View(items);
+
+        final class View extends AbstractList<String> {
+            final transient List<String> shown;
+
+            View(List<String> shown) {
+                this.shown = shown;
+            }
+
+            @Override
+            public String get(int index) {
+                return shown.get(index);
+            }
+
+            @Override
+            public int size() {
+                return items.size();
+            }
+        }
 
         private void writeObject(java.io.ObjectOutputStream out) throws IOException {
             out.writeObject(items);
@@ -230,7 +250,9 @@ class GraphTest {
 
     @Test
     void aClassThatSerialisesItsOwnTransientFieldsIsNotEmptied() {
-        assertThat(codecs.copy(new Bag()).items).containsExactly("a");
+        Bag bag = new Bag();
+        bag.items.add("a");
+        assertThat(codecs.copy(bag).view).containsExactly("a");
     }
 
     static final class Cell {

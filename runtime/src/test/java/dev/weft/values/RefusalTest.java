@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -92,6 +93,15 @@ class RefusalTest {
         assertThatThrownBy(() -> codecs.bytes(1, value))
                 .isInstanceOf(RefusedError.class)
                 .hasMessageStartingWith("cannot copy the arguments[1]");
+    }
+
+    @Test
+    void aLibrarysHashTableIsCopiedOnlyIfItsKeysHashAlikeEverywhere() {
+        assertThat(codecs.copy(new ObjectOpenHashSet<>(List.of("a", 2L))).contains("a"))
+                .isTrue();
+        assertThatThrownBy(() -> codecs.copy(new ObjectOpenHashSet<>(List.of(Thread.State.NEW))))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("may hash differently");
     }
 
     @Test

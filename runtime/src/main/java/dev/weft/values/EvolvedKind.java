@@ -146,6 +146,7 @@ final class EvolvedKind extends Kind {
             }
         }
         if (!extra.isEmpty()) {
+            reader.hold(extra);
             today.carried().put(node.value, this, extra);
         }
         today.fillRest(node, part, reader);
@@ -182,6 +183,7 @@ final class EvolvedKind extends Kind {
     @Nullable
     Object[] write(Object value, GraphWriter writer) {
         Map<String, @Nullable Object> extra = today.carried().valuesOf(value);
+        writer.hold(extra);
         @Nullable Object[] own = today.referencesOf(value);
         List<@Nullable Object> parts = new ArrayList<>();
         int next = 0;

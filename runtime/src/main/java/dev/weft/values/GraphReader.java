@@ -27,6 +27,7 @@ final class GraphReader {
     private int typeCount;
     private @Nullable List<String> longStrings;
     private @Nullable List<Node> unsettled;
+    private @Nullable List<Object> carried;
     private boolean sharesObjects;
 
     /** Parts announced and not yet begun. Each takes a byte or more, so this never exceeds the bytes left. */
@@ -79,6 +80,10 @@ final class GraphReader {
         @Nullable Object[] roots = readValues();
         if (roots.length != 1 || roots[0] != blank || in.remaining() > 0) {
             throw new IllegalArgumentException("malformed input: not the state of a shared object");
+        }
+        if (carried != null) {
+            Object keeper = live != null && reuse != null ? live : blank;
+            kinds.carriedBy.put(keeper, Arrays.asList(carried, kinds.carriedBy.get(keeper)));
         }
     }
 
@@ -277,6 +282,14 @@ final class GraphReader {
             tablePlaces += saved;
         }
         return saved > needed && tablePlaces > SPARE_TABLE_PLACES ? needed : saved;
+    }
+
+    /** Keeps the values of carried fields alive with the body. */
+    void hold(Object values) {
+        if (carried == null) {
+            carried = new ArrayList<>();
+        }
+        carried.add(values);
     }
 
     int queueCapacity(int saved) {

@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import dev.weft.wire.Out;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class GraphWriter {
     private final Numbering objects = new Numbering();
     private final Numbering types = new Numbering();
     private @Nullable Map<String, Integer> longStrings;
+    private @Nullable List<Object> carried;
     private long queuePlaces;
     private Node top;
 
@@ -48,6 +50,9 @@ final class GraphWriter {
             objects.numberOrAdd(this);
             open(body, kind.forValue(body));
             walk();
+            if (carried != null) {
+                kinds.carriedBy.put(body, carried);
+            }
         } catch (Unfit e) {
             throw e.refusal("cannot save " + body.getClass().getName() + top.path(top.begun - 1));
         }
@@ -156,6 +161,14 @@ final class GraphWriter {
             throw new Unfit("the whole value would take more than the limit of " + (limit >> 20)
                     + " MB. Split the data over several calls or shared objects");
         }
+    }
+
+    /** Keeps the values of carried fields alive with the body. */
+    void hold(Object values) {
+        if (carried == null) {
+            carried = new ArrayList<>();
+        }
+        carried.add(values);
     }
 
     void countQueuePlaces(int places) {

@@ -22,6 +22,10 @@ final class Kinds {
     final Descriptor.Cache descriptors = new Descriptor.Cache();
     final Values.References references;
     final Constants constants = new Constants(this);
+
+    /** For each body, the {@link CarriedFields} in its state. */
+    final WeakIdentityMap<List<?>> carriedBy = new WeakIdentityMap<>();
+
     private final ClassLoader loader;
 
     /** False if the application's loader reaches the runtime's libraries only as a last resort. */

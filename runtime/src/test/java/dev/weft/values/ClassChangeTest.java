@@ -144,6 +144,15 @@ class ClassChangeTest {
     }
 
     @Test
+    void aRemovedBackPointerIsCarried() throws Exception {
+        Version with = new Version("static class N { N self = this; } N n = new N();" + showing("(n.self == n)"));
+        Version without = new Version("static class N {} N n;");
+        Object body = without.load(with.fresh());
+        assertThat(without.codecs.codec.save(body))
+                .satisfies(state -> assertThat(with.load(state)).hasToString("true"));
+    }
+
+    @Test
     void aFieldRemovedEarlierIsNotTakenForARename() throws Exception {
         byte[] state = new Version("").resave(new Version("int old = 1;").fresh());
         assertThat(new Version("int fresh = 2;" + showing("fresh")).load(state)).hasToString("2");

@@ -1,0 +1,41 @@
+# Serialisation: our own codec
+
+**Problem.** Any ordinary object graph must travel and be saved with no registration, on small virtual-thread stacks, and
+must come back behaving the same or be refused. Stored state must open under changed classes.
+
+**Tried.** One run each on JDK 25, with reference tracking on and registration off. Fory 1.7.8 was in compatible mode
+with its depth limit raised to 2,000,000; Kryo 5.7.1 used `CompatibleFieldSerializer`. Neither had custom serialisers.
+
+| | Fory | Kryo |
+| --- | --- | --- |
+| Chain of 1,000 on a virtual thread | works | works |
+| Chains of 10,000 and 1,000,000 | `StackOverflowError` | `NoClassDefFoundError` for `StringBuffer`, presumably from an overflow |
+| Access-ordered `LinkedHashMap` | silently insertion-ordered | silently insertion-ordered |
+| Order of a pre-sized `HashMap` | silently changed | silently changed |
+| `unmodifiableList` beside its list | works | `UnsupportedOperationException` |
+| `subList` beside its list | works | `NullPointerException` |
+| A `Socket` in a field | refused, field not in the message's first line | the same |
+| `long` narrowed to `int`, value too large | refused, field named | refused, field named |
+| First round trip | 836 ms, +70 MB resident | 397 ms, +17 MB |
+
+Format stability across library versions was not tested.
+
+**Decision.** Both recurse on depth, which no custom serialiser can fix, and a linked list of 10,000 is ordinary state. So
+we wrote one. It costs about 5,000 lines. It is slower than the 100 ns round trip that Fory gave in the prototypes:
+a save and a load take about 400 ns together on a
+loaded machine, against an aim of 100 to 150 ns each, and the profile is flat.
+
+**Blank first, records too.** Calling a record's canonical constructor needs its parts first, so cycles need placeholders,
+and a constructor that scales or validates its input would change or refuse saved state. Setting the fields through the
+JDK's trusted lookup avoids both. The price is one `--add-opens` and a dependence on JDK field names.
+
+**Removed fields are carried.** Dropping them loses what new code wrote whenever old code saves in a rolling restart.
+Refusing them breaks the promise that a field can be removed. Carrying needs a format that parses without classes.
+
+**Wrong guesses.**
+
+- Copying transient fields only in classes with `writeObject` was not enough. On a real cluster, a Guava multimap that had
+  been printed came back with a null inside its cached view. Inner collections now have theirs copied too.
+- The check for a library's own hash table looked only at `Set` and `Map`. Guava's `ImmutableMultiset` is neither, and was
+  copied with identity-hashed keys. It now covers any unsorted collection that serialises itself and holds an array.
+- Carried values were first held strongly in a weak map. A removed back-pointer would have kept its owner alive for ever.

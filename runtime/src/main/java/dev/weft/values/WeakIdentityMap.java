@@ -1,0 +1,45 @@
+package dev.weft.values;
+
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Values kept beside objects for as long as those live. Safe for many threads. */
+final class WeakIdentityMap<V> {
+    private final Map<Key, V> entries = new ConcurrentHashMap<>();
+    private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
+
+    void put(Object owner, V value) {
+        for (Object key = collected.poll(); key != null; key = collected.poll()) {
+            entries.remove((Key) key);
+        }
+        entries.put(new Key(owner, collected), value);
+    }
+
+    @Nullable
+    V get(Object owner) {
+        return entries.get(new Key(owner, null));
+    }
+
+    private static final class Key extends WeakReference<Object> {
+        private final int hash;
+
+        Key(Object owner, @Nullable ReferenceQueue<Object> queue) {
+            super(owner, queue);
+            hash = System.identityHashCode(owner);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            Object owner = get();
+            return other == this || (owner != null && other instanceof Key key && key.refersTo(owner));
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
+}

@@ -9,7 +9,7 @@ import dev.weft.wire.Writable;
  * What a process says of itself when it joins.
  *
  * @param name unique among nodes; clients may share one
- * @param digest identifies the application's code
+ * @param digest identifies the application's code; empty for a client whose class path is not the nodes' jars
  */
 public record Profile(String name, String machine, boolean isNode, Address address, String digest, ProcessId process)
         implements Writable {

@@ -133,8 +133,8 @@ final class AdminDesk {
         boolean reachable = beat == own || peers.hears(index);
         boolean caughtUp = reachable && beat != null && beat.post().caughtUp();
         if (!caughtUp) {
-            reasons.add(
-                    "controller " + index + " at " + address + (reachable ? " has not caught up" : " does not answer"));
+            reasons.add("controller-" + (index + 1) + " at " + address
+                    + (reachable ? " has not caught up" : " does not answer"));
         }
         return new ControllerInfo(
                 index, address, beat == null ? "" : beat.machine(), beat == null ? 0 : beat.pid(), reachable, caughtUp);

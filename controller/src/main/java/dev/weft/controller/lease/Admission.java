@@ -104,7 +104,7 @@ final class Admission {
             if (digests.isEmpty()) {
                 return new FromController.Wait("the cluster has no node: start its nodes");
             }
-            if (!digests.contains(profile.digest())) {
+            if (!profile.digest().isEmpty() && !digests.contains(profile.digest())) {
                 return refuseAfter(
                         WRONG_CODE_TICKS,
                         joiner,

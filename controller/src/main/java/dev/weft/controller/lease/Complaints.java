@@ -80,10 +80,12 @@ final class Complaints {
         candidates.forEach(member -> counts.merge(member, 1, Integer::sum));
         int most = Collections.max(counts.values());
         counts.values().removeIf(count -> count < most);
-        // Of equals, spare one that holds a shard's second copy, then an accuser, then the one that has served longer.
+        // Of equals, spare one that this controller hears, then one that holds a shard's second copy, then an accuser,
+        // then the one that has served longer.
         return Collections.max(
                 counts.keySet(),
-                Comparator.<Long, Boolean>comparing(member -> !state.placer().critical(member))
+                Comparator.<Long, Boolean>comparing(watch::isQuiet)
+                        .thenComparing(member -> !state.placer().critical(member))
                         .thenComparing(member -> open.stream().anyMatch(complaint -> complaint.of() == member))
                         .thenComparing(Comparator.naturalOrder()));
     }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * JOINING -> VOTING    it has, and everything before that is applied here
  * FREE    -> PLEDGED   all are FREE, and the one with the newest log names a new group and its first state
  * PLEDGED -> VOTING    all have pledged
- * any     -> OPENING   the seat failed, or its group can never have a leader again
+ * any     -> OPENING   the seat failed or is stuck behind the leader, or its group can never have a leader again
  * </pre>
  *
  * A seat enters one group at most, and a group starts only once every controller's present seat is pledged to it. So
@@ -41,6 +41,7 @@ public final class Seating {
 
     private static final int PLEDGE_TICKS = Ticks.ofMillis(3_000);
     private static final int DOOMED_TICKS = Ticks.ofMillis(500);
+    private static final int STALLED_TICKS = Ticks.ofMillis(15_000);
     private static final int REOPEN_TICKS = Ticks.ofMillis(1_000);
 
     /** The last resort, for a group that should work and does not. It is long, since a new era evicts every member. */
@@ -87,6 +88,10 @@ public final class Seating {
     private @Nullable ClusterState state;
     private int ticksInStage;
     private int leaderlessTicks;
+
+    /** Ticks spent behind a leader with no entry applied. */
+    private int stalledTicks;
+
     private boolean failed;
 
     public Seating(
@@ -132,13 +137,14 @@ public final class Seating {
         ticksInStage++;
         boolean leaderless = !leads() && peers.leader() == null && peers.allInTouch();
         leaderlessTicks = leaderless ? leaderlessTicks + 1 : 0;
+        stalledTicks = isBehind(peers.leader()) ? stalledTicks + 1 : 0;
         if (failed && ticksInStage >= REOPEN_TICKS) {
             failed = false;
             start();
         } else if (stage == Stage.PLEDGED && ticksInStage > PLEDGE_TICKS) {
             reopen("not all the controllers pledged");
-        } else if (stage == Stage.JOINING && ticksInStage > HOPELESS_TICKS) {
-            reopen("the leader could not add it; check that the controllers can reach each other on any port");
+        } else if (stalledTicks > STALLED_TICKS) {
+            reopen("the leader's log does not reach it; check its disk, and that controllers can connect on any port");
         } else if (stage.compareTo(Stage.JOINING) >= 0
                 && leaderlessTicks > (canElect() ? HOPELESS_TICKS : DOOMED_TICKS)) {
             reopen("its group can no longer elect a leader");
@@ -230,6 +236,13 @@ public final class Seating {
                 .toList();
     }
 
+    private boolean isBehind(@Nullable Beat leader) {
+        ClusterState own = state();
+        return leader != null
+                && stage.compareTo(Stage.JOINING) >= 0
+                && (own == null || own.view().epoch() < leader.testimony().epoch());
+    }
+
     private boolean canElect() {
         List<Seat> present = Stream.concat(Stream.of(seat), inGroup().stream().map(Post::seat))
                 .toList();
@@ -280,6 +293,7 @@ public final class Seating {
         stage = next;
         ticksInStage = 0;
         leaderlessTicks = 0;
+        stalledTicks = 0;
         listener.replaced();
         listener.moved();
     }
@@ -319,6 +333,7 @@ public final class Seating {
 
         @Override
         public void applied(byte[] bytes) {
+            stalledTicks = 0;
             LogEntry entry = LogEntry.read(bytes);
             if (state == null && entry instanceof LogEntry.Start start && !failed) {
                 adopt(start.state());

@@ -84,7 +84,7 @@ final class RatisSeat {
                 .setServerId(peerId(index, id))
                 .setProperties(
                         RatisSettings.properties(config.controllers().get(index).host(), folder))
-                .setParameters(RatisSettings.security(config.credentials()))
+                .setParameters(RatisSettings.parameters(config.credentials(), () -> division != null))
                 .setStateMachine(reader)
                 .build();
         server = started;

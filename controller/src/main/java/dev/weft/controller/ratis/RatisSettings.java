@@ -4,6 +4,7 @@ import dev.weft.config.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -12,6 +13,11 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -20,7 +26,7 @@ final class RatisSettings {
     /** An era's first entry is the whole state: about 4 MB at the largest cluster allowed. */
     static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("8MB");
 
-    static final int ENTRIES_PER_SNAPSHOT = 1_024;
+    private static final int ENTRIES_PER_SNAPSHOT = 512;
 
     static {
         // gRPC's shared event loops default to two for each core. Groups of Ratis's own would take 2 s to close.
@@ -44,6 +50,12 @@ final class RatisSettings {
         // By default a follower that was away is retried only every 5 s.
         Log.Appender.setRetryPolicy(properties, "10ms,10, 250ms,1000000000");
 
+        // With this on, a follower that is still writing one request acknowledges a longer one from the same index,
+        // without appending the rest.
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        // These entries record the commit index for a restart, at one more flush each; no seat is ever restarted.
+        Log.setLogMetadataEnabled(properties, false);
+
         Log.Appender.setBufferByteLimit(properties, LARGEST_ENTRY);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LARGEST_ENTRY.getSize() + 8));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
@@ -60,13 +72,29 @@ final class RatisSettings {
         return properties;
     }
 
-    /** Mutual TLS on loopback too, since Ratis has no other way to make a peer prove that it belongs. */
-    static Parameters security(Credentials credentials) {
+    /**
+     * Mutual TLS on loopback too, since Ratis has no other way to make a peer prove that it belongs. Requests are turned
+     * away until the group has started, because Ratis would begin to install a snapshot before it has a log.
+     */
+    static Parameters parameters(Credentials credentials, BooleanSupplier started) {
         Parameters parameters = new Parameters();
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(new Door(started)));
         GrpcConfigKeys.TLS.setConf(
                 parameters,
                 new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authority(), true));
         return parameters;
+    }
+
+    private record Door(BooleanSupplier open) implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            if (open.getAsBoolean()) {
+                return next.startCall(call, headers);
+            }
+            call.close(Status.UNAVAILABLE.withDescription("this seat has not started"), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
     }
 
     private static TimeDuration millis(long millis) {

@@ -8,9 +8,11 @@ import dev.weft.controller.quorum.Consensus.Seat;
 import dev.weft.controller.quorum.Consensus.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -24,12 +26,22 @@ final class FakeLog {
     /** By controller index. Tests replace these to give a controller an old or an empty disk. */
     final Map<Integer, Saved> disks = new HashMap<>();
 
+    /** Seats that hear their leader but never get its entries. */
+    private final Set<Seat> wedged = new HashSet<>();
+
     private final World world;
     private final Map<Group, Log> logs = new LinkedHashMap<>();
     private int ports;
 
     FakeLog(World world) {
         this.world = world;
+    }
+
+    void wedge(int index) {
+        logs.values()
+                .forEach(log -> log.voters.stream()
+                        .filter(seat -> seat.index() == index)
+                        .forEach(wedged::add));
     }
 
     Consensus on(World.Host host, int index) {
@@ -148,6 +160,9 @@ final class FakeLog {
         }
 
         void catchUp() {
+            if (wedged.contains(seat)) {
+                return;
+            }
             if (applied < log.entries.size()) {
                 store();
             }

@@ -248,6 +248,7 @@ class LeaseTest {
         world.await(2_000, () -> stranger.refusal != null);
         assertThat(stranger.refusal).contains("different application code").contains("jars");
 
+        world.await(100, cluster.client("embedded", "").client::leased);
         cluster.new Member("d", "md", true, "other");
         cluster.settle();
         world.await(100, cluster.client("y", "other").client::leased);

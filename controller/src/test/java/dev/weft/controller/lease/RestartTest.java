@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
 import dev.weft.controller.quorum.Consensus.Saved;
+import dev.weft.membership.Departure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,40 @@ class RestartTest {
         cluster.settle();
         assertThat(node.client.self()).isGreaterThan(50_000);
         assertThat(forgetful.client.self()).isGreaterThan(50_000);
+    }
+
+    @Test
+    void aNewEraStartsFromTheNewestDisk() {
+        FakeCluster cluster = new FakeCluster(1, 3, 1);
+        Member node = cluster.node("a", "ma");
+        cluster.settle();
+        Saved old = cluster.log.disks.get(0);
+        Member second = cluster.node("b", "mb");
+        cluster.settle();
+        node.host.kill();
+        second.host.kill();
+        for (int index = 0; index < 3; index++) {
+            cluster.restartController(index);
+        }
+        cluster.log.disks.put(0, old);
+        cluster.log.disks.put(1, Saved.NONE);
+        cluster.settle();
+        assertThat(cluster.status().evictions()).extracting(Departure::title).containsExactly("node a", "node b");
+    }
+
+    @Test
+    void aFollowerWhoseLogIsStuckTakesANewSeat() {
+        FakeCluster cluster = new FakeCluster(1, 3, 1);
+        Member node = cluster.node("a", "ma");
+        cluster.settle();
+        int follower = (cluster.status().leader() + 1) % 3;
+        cluster.log.wedge(follower);
+        cluster.node("b", "mb");
+        cluster.settle();
+        cluster.world.await(
+                17_000, () -> !cluster.status().controllers().get(follower).caughtUp());
+        cluster.settle();
+        assertThat(node.expulsions).isEmpty();
     }
 
     static LongStream seeds() {

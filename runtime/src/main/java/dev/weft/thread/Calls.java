@@ -68,6 +68,7 @@ final class Calls {
             call = new Strand.Outcall(target, strand.outcall, strand.footprint.size(), route.op == Op.ENTER);
             strand.outcall = call;
             count(target, 1);
+            site.ledger.gossip(target);
             site.send(
                     target,
                     new Call(
@@ -194,6 +195,7 @@ final class Calls {
         Reply answer = reply;
         boolean[] stays = {true};
         strand.await(() -> {
+            site.ledger.gossip(caller);
             site.send(caller, new Return(strand.id, strand.depart(), answer));
             stays[0] = headLeft(strand);
             return true;

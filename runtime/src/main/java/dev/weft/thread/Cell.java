@@ -28,7 +28,7 @@ final class Cell {
     /** The body is given up, and whoever still uses the cell is dead. */
     boolean discarded;
 
-    /** Code in this object has reached outside it, and may have left references to the body there. */
+    /** Code in this object has reached outside it, so nothing unsaved may run in it, and the body may be referred to. */
     boolean exposed;
 
     boolean mustStay;
@@ -36,11 +36,17 @@ final class Cell {
     @Nullable
     Object body;
 
-    /** The last state written; null if the object does not exist. */
-    byte @Nullable [] state;
+    /** What was last written; null if the object does not exist. */
+    @Nullable
+    History history;
 
-    /** The stamp of the last record written through this cell, or 0. */
-    long stamp;
+    /** See {@link Causality}, which also sets the next two. */
+    Deps seen;
+
+    boolean tracked;
+
+    /** Void versions are being undone, and nobody may enter. */
+    boolean repairing;
 
     /** Loads or constructs the body, or deletes the object. Others wait to enter. */
     @Nullable
@@ -83,11 +89,16 @@ final class Cell {
     @Nullable
     LinkedHashSet<Strand> waiters;
 
-    Cell(Ref ref, int shard, int term, byte @Nullable [] state) {
+    Cell(Ref ref, int shard, int term, @Nullable History history) {
         this.ref = ref;
         this.shard = shard;
         this.term = term;
-        this.state = state;
+        this.history = history;
+        this.seen = history == null ? Deps.NONE : history.recorded();
+    }
+
+    byte @Nullable [] state() {
+        return history == null ? null : history.state();
     }
 
     /** A step that is not yet done. */

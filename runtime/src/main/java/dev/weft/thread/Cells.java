@@ -2,8 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.placement.ShardMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,11 +31,6 @@ final class Cells {
 
     private long idleBytes;
 
-    /** For each shard, its cells with unsaved records, in stamp order. Each entry counts as a use of the cell. */
-    private final Int2ObjectOpenHashMap<ArrayDeque<Unsaved>> unsaved = new Int2ObjectOpenHashMap<>();
-
-    private record Unsaved(Cell cell, long stamp) {}
-
     Cells(Site site) {
         this.site = site;
     }
@@ -52,8 +45,9 @@ final class Cells {
     }
 
     Cell open(Ref ref, int shard) {
-        Cell cell =
-                new Cell(ref, shard, site.shards().term(shard), site.shards().read(shard, ref));
+        byte[] stored = site.shards().read(shard, ref);
+        History history = stored == null ? null : History.decode(stored, site.ledger.unsaved);
+        Cell cell = new Cell(ref, shard, site.shards().term(shard), history);
         table.put(ref, cell);
         return cell;
     }
@@ -65,13 +59,13 @@ final class Cells {
     }
 
     void leave(Cell cell) {
-        if (--cell.users > 0) {
+        if (--cell.users > 0 || site.causality.track(cell)) {
             return;
         }
-        if (cell.borrowed || cell.discarded || cell.body == null || cell.state == null) {
+        if (cell.borrowed || cell.discarded || cell.body == null || cell.history == null) {
             leaveForGood(cell);
         } else if (!cell.mustStay) {
-            keepOrDrop(cell, cell.state.length);
+            keepOrDrop(cell, cell.history.state().length);
         }
     }
 
@@ -97,25 +91,8 @@ final class Cells {
         }
     }
 
-    /** The cell stays until the record is saved, so that whoever reads the object knows to wait for it. */
-    void written(Cell cell, long stamp) {
-        cell.stamp = stamp;
-        if (!cell.borrowed) {
-            use(cell);
-            unsaved.computeIfAbsent(cell.shard, shard -> new ArrayDeque<>()).add(new Unsaved(cell, stamp));
-        }
-    }
-
-    void saved(int shard) {
-        ArrayDeque<Unsaved> queue = unsaved.get(shard);
-        while (queue != null && !queue.isEmpty() && site.ledger.isSaved(shard, queue.getFirst().stamp)) {
-            leave(queue.removeFirst().cell);
-        }
-    }
-
     /** Drops the shard's idle cells, and returns those in use. */
     List<Cell> handOver(int shard) {
-        releaseUnsaved(shard);
         List<Cell> busy = new ArrayList<>();
         for (Cell cell : List.copyOf(table.values())) {
             if (cell.shard == shard && cell.users == 0) {
@@ -134,16 +111,8 @@ final class Cells {
         for (Cell cell : List.copyOf(table.values())) {
             if (before.generation(cell.shard) != now.generation(cell.shard)) {
                 table.remove(cell.ref); // the barrier keeps newcomers out
-                releaseUnsaved(cell.shard);
                 discard(cell, "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off");
             }
-        }
-    }
-
-    private void releaseUnsaved(int shard) {
-        ArrayDeque<Unsaved> queue = unsaved.remove(shard);
-        if (queue != null) {
-            queue.forEach(entry -> leave(entry.cell));
         }
     }
 

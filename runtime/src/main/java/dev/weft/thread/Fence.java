@@ -372,7 +372,7 @@ final class Fence {
             return;
         }
         first.accept(site.origin.chore(janitor -> {
-            site.saves.rollBack(janitor, cell, fields);
+            site.saves.rollBack(janitor, cell, fields, () -> {});
             janitor.await(() -> {
                 then.run();
                 return true;

@@ -24,6 +24,9 @@ public final class Frame {
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 
+    /** The call has waited for all that it and its object had seen. */
+    boolean exposed;
+
     /** The whole state at entry, kept if another thread then had unreleased writes; see {@link Saves}. */
     byte @Nullable [] before;
 

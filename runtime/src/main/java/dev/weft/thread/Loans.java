@@ -62,6 +62,7 @@ final class Loans {
         Out note = new Out();
         for (Cell cell : site.cells.handOver(shard)) {
             cell.borrowed = true;
+            cell.exposed = true; // what it has seen would not go home with it
             cell.ref.write(note);
             note.varint(site.self).varint(cell.term);
         }
@@ -120,9 +121,8 @@ final class Loans {
                 if (current) {
                     lent.remove(write.ref());
                     // The borrower's last record may not be saved yet.
-                    site.cells.written(
+                    site.causality.saw(
                             site.cells.open(write.ref(), shard), site.shards().written(shard));
-                    site.cells.saved(shard);
                     site.wakeStalled();
                 }
             } else if (current && !site.shards().congested(shard)) {

@@ -25,7 +25,7 @@ final class Monitors {
     void enter(Strand strand, Cell cell) {
         try {
             strand.await(() -> {
-                if (!take(strand, cell)) {
+                if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
                     return false;
                 }
                 strand.footprint.push(site.self, cell.ref.hash());
@@ -62,6 +62,7 @@ final class Monitors {
             try (var _ = site.loop.lock()) {
                 strand.footprint.pop(cell.ref);
                 if (strand.death == null) {
+                    Causality.part(strand, cell);
                     free(strand, cell);
                 }
             }
@@ -118,6 +119,7 @@ final class Monitors {
             }
             if (!begun) {
                 begun = true;
+                Causality.part(strand, cell);
                 free(strand, cell);
                 cell.waiters.add(strand);
                 strand.awaited = cell;
@@ -136,7 +138,7 @@ final class Monitors {
                 cell.waiters.remove(strand);
                 strand.awaited = null;
             }
-            if (!take(strand, cell)) {
+            if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
                 return false;
             }
             if (interrupted) {

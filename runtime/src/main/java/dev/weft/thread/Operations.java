@@ -108,6 +108,9 @@ final class Operations {
                     site.fence.stain(strand, cell, frame.touched());
                 }
             }
+            if (strand.death == null) {
+                Causality.part(strand, cell);
+            }
             cell.pop(frame);
         }
     }
@@ -116,6 +119,9 @@ final class Operations {
     private void make(Strand strand, Cell cell, Runnable then) {
         boolean[] mine = {false};
         strand.await(() -> {
+            if (!site.causality.meet(strand, cell)) {
+                return false;
+            }
             if (cell.body != null && (cell.maker == null || cell.maker == strand)) {
                 then.run();
                 return true;
@@ -136,7 +142,8 @@ final class Operations {
         }
         Object body = null;
         try {
-            body = cell.state == null ? construct(strand, cell) : site.app.load(cell.ref, cell.state);
+            byte[] state = cell.state();
+            body = state == null ? construct(strand, cell) : site.app.load(cell.ref, state);
         } finally {
             try (var _ = site.loop.lock()) {
                 cell.body = body;
@@ -171,10 +178,9 @@ final class Operations {
     private boolean exists(Strand strand, Cell cell) {
         boolean[] exists = {false};
         strand.await(() -> {
-            exists[0] = cell.state != null;
-            return true;
+            exists[0] = cell.history != null;
+            return site.causality.meet(strand, cell);
         });
-        site.saves.awaitSaved(strand, cell);
         return exists[0];
     }
 
@@ -223,15 +229,13 @@ final class Operations {
 
     private Reply list(Strand strand, Route route) {
         Out out = new Out();
-        long stamp;
         try (var _ = site.loop.lock()) {
             if (!site.serves(route.shard)) {
                 return Reply.of(Reply.Kind.MOVED, 0);
             }
             site.shards().refs(route.shard, Ref.prefix(route.ref.type())).forEach(ref -> ref.write(out));
-            stamp = site.shards().written(route.shard);
+            strand.deps = strand.deps.union(Deps.of(route.shard, site.shards().written(route.shard)));
         }
-        site.ledger.await(strand, route.shard, stamp);
         return Reply.done(out.toBytes());
     }
 

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * unreleased writes: then only the call's own fields go on top of the last saved state.
  */
 final class Saves {
+    static final long ALL = -1L;
+
+    /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
+    private static final int LARGE_BYTES = 16 * 1024;
+
     private final Site site;
     private boolean congested;
 
@@ -24,7 +29,7 @@ final class Saves {
     /** The holder leaves the monitor, or waits. */
     void release(Strand strand, Cell cell) {
         strand.checkAlive();
-        if (cell.touchedBy(strand) != 0 && cell.state != null) {
+        if (cell.touchedBy(strand) != 0 && cell.history != null) {
             save(strand, cell, body -> site.app.save(body));
             cell.heldTouched = 0;
             for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
@@ -33,7 +38,6 @@ final class Saves {
                 }
             }
         }
-        awaitSaved(strand, cell);
     }
 
     /** A call that starts beside unreleased writes notes the state, to tell later what it changed itself. */
@@ -55,11 +59,8 @@ final class Saves {
     }
 
     void returning(Frame frame) {
-        if (frame.strand.death == null && frame.cell.holder != frame.strand) {
-            if (frame.touched() != 0) {
-                saveUnlocked(frame);
-            }
-            awaitSaved(frame.strand, frame.cell);
+        if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
+            saveUnlocked(frame);
         }
     }
 
@@ -68,13 +69,12 @@ final class Saves {
         Frame frame = strand.frame;
         if (frame != null && (frame.written | frame.reached) != 0 && frame.cell.holder != strand) {
             saveUnlocked(frame);
-            awaitSaved(strand, frame.cell);
         }
     }
 
     private void saveUnlocked(Frame frame) {
         Cell cell = frame.cell;
-        if (cell.state == null || frame.body != cell.body || cell.saver == frame.strand) {
+        if (cell.history == null || frame.body != cell.body || cell.saver == frame.strand) {
             return; // under construction, deleted, or called back from its own save
         }
         save(frame.strand, cell, body -> {
@@ -82,7 +82,7 @@ final class Saves {
             if (others == 0) {
                 return site.app.save(body);
             }
-            return site.app.saveFields(body, Objects.requireNonNull(cell.state), ownFields(frame, others));
+            return site.app.saveFields(body, Objects.requireNonNull(cell.state()), ownFields(frame, others));
         });
         frame.markSaved();
     }
@@ -116,11 +116,10 @@ final class Saves {
     /** The first save, after the constructor. */
     void create(Strand strand, Cell cell) {
         save(strand, cell, body -> site.app.save(body));
-        awaitSaved(strand, cell);
     }
 
     boolean delete(Strand strand, Cell cell) {
-        boolean existed = cell.state != null;
+        boolean existed = cell.history != null;
         if (existed) {
             write(strand, cell, null);
         }
@@ -129,12 +128,7 @@ final class Saves {
             cell.heldTouched = 0;
             cell.mustStay = false;
         }
-        awaitSaved(strand, cell);
         return existed;
-    }
-
-    void awaitSaved(Strand strand, Cell cell) {
-        site.ledger.await(strand, cell.shard, cell.stamp);
     }
 
     /** If the state cannot be saved, the strand's changes are undone and the error goes on. */
@@ -151,7 +145,7 @@ final class Saves {
                 throw e;
             }
             cell.frozenBy = null;
-            if (!Arrays.equals(state, cell.state)) {
+            if (!Arrays.equals(state, cell.state())) {
                 write(strand, cell, state);
             }
         } finally {
@@ -162,34 +156,77 @@ final class Saves {
     }
 
     private void write(Strand strand, Cell cell, byte @Nullable [] state) {
-        strand.await(new BooleanSupplier() {
-            private final long deadline = site.loop.nanoTime() + Limits.PATIENCE_NANOS;
-            private Loans.@Nullable Request request;
+        strand.await(new Write(strand, cell, state));
+    }
 
-            @Override
-            public boolean getAsBoolean() {
-                long stamp = 0;
-                if (request != null) {
-                    stamp = request.stamp;
-                } else if (cell.borrowed) {
-                    request = site.loans.write(strand, cell, state);
-                } else if (site.serves(cell.shard) && !site.shards().congested(cell.shard)) {
-                    stamp = site.shards().write(cell.shard, cell.ref, state);
-                }
-                if (stamp != 0) {
-                    cell.state = state;
-                    site.cells.written(cell, stamp);
-                    return true;
-                }
-                if (site.loop.nanoTime() - deadline > 0) {
-                    site.fence.kill(strand, cell.ref + " cannot be saved: too few of its copies take writes");
-                    strand.checkAlive();
-                }
-                congested = true;
-                site.stall(strand);
+    /** A step: done once the record is in the log, saved or not. A null state deletes. */
+    private final class Write implements BooleanSupplier {
+        private final Strand strand;
+        private final Cell cell;
+        private final byte @Nullable [] state;
+        private @Nullable History history;
+        private Loans.@Nullable Request request;
+        private long deadline;
+
+        Write(Strand strand, Cell cell, byte @Nullable [] state) {
+            this.strand = strand;
+            this.cell = cell;
+            this.state = state;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            if (request == null && !isReady()) {
                 return false;
             }
-        });
+            long stamp = request == null ? send() : request.stamp;
+            if (stamp != 0) {
+                cell.history = history;
+                site.causality.saw(cell, stamp);
+                Causality.part(strand, cell);
+                return true;
+            }
+            long now = site.loop.nanoTime();
+            if (deadline == 0) {
+                deadline = (now + Limits.PATIENCE_NANOS) | 1;
+            } else if (now - deadline > 0) {
+                site.fence.kill(strand, cell.ref + " cannot be saved: too few of its copies take writes");
+                strand.checkAlive();
+            }
+            congested = true;
+            site.stall(strand);
+            return false;
+        }
+
+        /** An object's existence is never undone, so making and deleting wait for their dependencies. */
+        private boolean isReady() {
+            boolean undoable = state != null
+                    && state.length < LARGE_BYTES
+                    && cell.history != null
+                    && cell.history.state().length < LARGE_BYTES;
+            if (!site.causality.meet(strand, cell)) {
+                return false;
+            }
+            if (undoable) {
+                return true;
+            }
+            boolean settled = site.causality.settle(strand);
+            cell.seen = strand.deps;
+            return settled;
+        }
+
+        private long send() {
+            if (!cell.borrowed && (!site.serves(cell.shard) || site.shards().congested(cell.shard))) {
+                return 0;
+            }
+            history = state == null ? null : site.causality.next(cell, state);
+            byte[] value = history == null ? null : history.encode();
+            if (cell.borrowed) {
+                request = site.loans.write(strand, cell, value);
+                return 0;
+            }
+            return site.shards().write(cell.shard, cell.ref, value);
+        }
     }
 
     void wakeCongested() {
@@ -199,9 +236,15 @@ final class Saves {
         }
     }
 
-    /** Undoes a fenced thread's writes. Runs on a thread of the runtime's own. */
-    void rollBack(Strand janitor, Cell cell, long fields) {
-        janitor.await(() -> Snapshots.claim(janitor, cell));
+    /** Puts the fields back, on a thread of the runtime's own. The action runs first, under the lock, with no save under way. */
+    void rollBack(Strand janitor, Cell cell, long fields, Runnable first) {
+        janitor.await(() -> {
+            if (cell.maker != null ? cell.sleep(janitor) : Snapshots.claim(janitor, cell)) {
+                first.run();
+                return true;
+            }
+            return false;
+        });
         try {
             restore(janitor, cell, janitor, fields);
         } finally {
@@ -217,7 +260,7 @@ final class Saves {
      */
     private void restore(Strand saver, Cell cell, Strand culprit, long fields) {
         Object body = cell.body;
-        byte[] state = cell.state;
+        byte[] state = cell.state();
         if (body == null || state == null) {
             return;
         }

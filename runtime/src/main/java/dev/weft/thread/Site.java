@@ -50,6 +50,7 @@ final class Site {
     final Fence fence = new Fence(this);
     final Origin origin = new Origin(this);
     final Joins joins = new Joins(this);
+    final Causality causality = new Causality(this);
     final Cells cells;
     final Loans loans;
     final Ledger ledger;
@@ -157,10 +158,10 @@ final class Site {
     }
 
     void viewChanged(View before, View now) {
+        ledger.viewChanged();
         cells.viewChanged(before.shards(), now.shards());
         fence.viewChanged(now);
         loans.viewChanged();
-        ledger.viewChanged();
         interrupts.viewChanged();
         joins.viewChanged();
         wakeStalled();

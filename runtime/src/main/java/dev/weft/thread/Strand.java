@@ -102,6 +102,11 @@ final class Strand implements Loop.Gate {
     long[] anchors = Baggage.NONE;
     boolean overloaded;
 
+    /** See {@link Causality}. */
+    Deps deps = Deps.NONE;
+
+    Ledger.@Nullable Vigil vigil;
+
     /** Interrupts that came by while the head was elsewhere. */
     @Nullable
     List<Message.Interrupt> pending;
@@ -125,7 +130,8 @@ final class Strand implements Loop.Gate {
 
     /**
      * Runs the step under the lock, while the lease runs, until it gives true; parks between tries. Whoever changes what
-     * the step looks at calls {@link #wake}. Interrupts do not end the wait, and are not lost.
+     * the step looks at calls {@link #wake}. Interrupts do not end the wait, and are not lost. Before each try
+     * the strand meets the object of its innermost frame, which it may be about to run in.
      *
      * @throws ThreadFailedError if the thread is dead
      */
@@ -133,11 +139,18 @@ final class Strand implements Loop.Gate {
         block(() -> {
             checkAlive();
             if (site.membership.leased()) {
-                return step.getAsBoolean();
+                return (frame == null || site.causality.meet(this, frame.cell)) && step.getAsBoolean();
             }
             site.stall(this);
             return false;
         });
+    }
+
+    /** Comes before application code goes on after anything that may have brought the strand new dependencies. */
+    void resume() {
+        if (frame == null ? !deps.isEmpty() : deps != frame.cell.seen || (frame.cell.exposed && !deps.isEmpty())) {
+            await(() -> frame != null || site.causality.settle(this));
+        }
     }
 
     /** As {@link #await}, whether or not the thread is alive and the lease runs. */
@@ -235,13 +248,14 @@ final class Strand implements Loop.Gate {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), raised, anchors);
+        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), raised, deps, anchors);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
     void arrive(Baggage baggage) {
         head = true;
         raised = baggage.raised();
+        deps = baggage.deps();
         anchors = baggage.anchors();
         overloaded = baggage.overloaded();
         if (baggage.interrupted()) {

@@ -109,7 +109,7 @@ public final class ThreadRuntime implements Threads {
         public void saved(int shard) {
             if (site != null) {
                 site.ledger.advanced(shard);
-                site.cells.saved(shard);
+
                 site.saves.wakeCongested();
             }
         }
@@ -229,7 +229,11 @@ public final class ThreadRuntime implements Threads {
     }
 
     private Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
-        return strand.site.calls.perform(strand, op, ref, payload);
+        try {
+            return strand.site.calls.perform(strand, op, ref, payload);
+        } finally {
+            strand.resume();
+        }
     }
 
     @Override
@@ -274,6 +278,7 @@ public final class ThreadRuntime implements Threads {
             try (var _ = loop.lock()) {
                 here.cells.leave(cell);
             }
+            strand.resume();
         }
     }
 
@@ -353,6 +358,7 @@ public final class ThreadRuntime implements Threads {
         if (strand != null && strand.death == null) {
             try {
                 strand.site.saves.checkpoint(strand);
+                strand.resume();
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(strand.death).thrown = false; // let it unlock; its next poll or call throws
             }
@@ -415,9 +421,18 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void expose() {
         Frame frame = frame();
-        if (frame != null) {
+        if (frame == null || frame.exposed) {
+            return;
+        }
+        Strand strand = frame.strand;
+        try (var _ = loop.lock()) {
             frame.cell.exposed = true;
         }
+        // A dead thread's handlers may still speak, but not of what could be lost.
+        if (strand.death == null || !strand.site.causality.hasNothingOpen(strand, frame.cell)) {
+            strand.await(() -> true);
+        }
+        frame.exposed = true;
     }
 
     @Override

@@ -1,0 +1,184 @@
+package dev.weft.thread;
+
+import dev.weft.model.Stamp;
+import java.util.ArrayDeque;
+
+/**
+ * Lets threads go on past releases that are not saved yet, without the outside learning of them and without a write
+ * outliving one that it saw. The rules and the argument are in {@code docs/internals/saves.md}.
+ *
+ * <p>Invariant: {@code strand.deps} stands for every unsaved record that the thread has made, seen or followed, and
+ * {@code cell.seen} for every one that the body or the monitor may reflect.
+ */
+final class Causality {
+    private static final int MAX_DEPS = 96;
+    private static final long SWEEP_NANOS = 10 * Limits.MILLI;
+    private static final long SLOW_NANOS = 50 * Limits.MILLI;
+
+    /** A cell, and what it had seen at some time. */
+    private record Tracked(Cell cell, Deps seen, long sinceNanos) {}
+
+    private final Site site;
+
+    /** Cells that have seen unsaved records. Each counts as a use, since only the cell knows of them. */
+    private final ArrayDeque<Tracked> tracked = new ArrayDeque<>();
+
+    Causality(Site site) {
+        this.site = site;
+    }
+
+    /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */
+    boolean meet(Strand strand, Cell cell) {
+        if (strand.deps == cell.seen && !cell.repairing && (!cell.exposed || cell.seen.isEmpty())) {
+            return true;
+        }
+        Ledger ledger = site.ledger;
+        boolean busyWithIt = cell.saver == strand || cell.maker == strand;
+        Deps both = strand.deps.union(cell.seen).filter(ledger.unsaved);
+        if (strand.activeIn == cell || busyWithIt) {
+            strand.deps = both;
+            cell.seen = both;
+        }
+        Deps doubtful = both.filter(ledger.doubtful);
+        if (doubtful.any(ledger.lost)) {
+            repair(cell);
+            failIfVoid(strand);
+        }
+        if (cell.repairing && !busyWithIt) {
+            return cell.sleep(strand);
+        }
+        Deps awaited = cell.exposed || both.size() > MAX_DEPS ? both : doubtful;
+        if (!ledger.decided(strand, awaited)) {
+            return false;
+        }
+        strand.deps = both;
+        cell.seen = both;
+        return true;
+    }
+
+    /** As {@link #meet}, for a strand that is on its way out. */
+    static void part(Strand strand, Cell cell) {
+        if (strand.deps != cell.seen) {
+            strand.deps = strand.deps.union(cell.seen);
+            cell.seen = strand.deps;
+        }
+    }
+
+    /** A step: done once everything that the strand has seen is saved. */
+    boolean settle(Strand strand) {
+        strand.deps = strand.deps.filter(site.ledger.unsaved);
+        failIfVoid(strand);
+        return site.ledger.decided(strand, strand.deps);
+    }
+
+    boolean hasNothingOpen(Strand strand, Cell cell) {
+        try (var _ = site.loop.lock()) {
+            return !strand.deps.union(cell.seen).any(site.ledger.unsaved);
+        }
+    }
+
+    private void failIfVoid(Strand strand) {
+        killIfVoid(strand);
+        strand.checkAlive();
+    }
+
+    private void killIfVoid(Strand strand) {
+        Deps lost = strand.deps.filter(site.ledger.lost);
+        if (!lost.isEmpty()) {
+            site.fence.kill(
+                    strand,
+                    "a write that it had made or seen was lost when the node of shard " + lost.shard(0) + " failed");
+        }
+    }
+
+    /** The history that the cell has once it writes this state. */
+    History next(Cell cell, byte[] state) {
+        History history = cell.history;
+        if (history == null) {
+            return History.of(state);
+        }
+        // A log survives as a prefix, so a record need not name the earlier ones of its own.
+        int term = cell.borrowed ? -1 : site.shards().term(cell.shard);
+        Deps deps = cell.seen.filter((shard, stamp) -> shard != cell.shard || Stamp.term(stamp) != term);
+        return history.then(state, deps, site.ledger.unsaved);
+    }
+
+    /** The cell reflects this record from now on. */
+    void saw(Cell cell, long stamp) {
+        cell.seen = cell.seen.union(Deps.of(cell.shard, stamp));
+        track(cell);
+    }
+
+    /** Keeps the cell until what it has seen is saved. Returns whether there is anything to wait for. */
+    boolean track(Cell cell) {
+        if (!cell.tracked && !cell.seen.isEmpty() && !cell.borrowed && !cell.discarded) {
+            cell.tracked = true;
+            site.cells.use(cell);
+            if (tracked.isEmpty()) {
+                site.loop.schedule(SWEEP_NANOS, this::sweep);
+            }
+            tracked.add(new Tracked(cell, cell.seen, site.loop.nanoTime()));
+        }
+        return cell.tracked;
+    }
+
+    private void sweep() {
+        if (site.expelled() != null) {
+            return;
+        }
+        long now = site.loop.nanoTime();
+        for (int left = tracked.size(); left > 0; left--) {
+            Tracked entry = tracked.element();
+            Cell cell = entry.cell;
+            if (cell.discarded || !entry.seen.any(site.ledger.unsaved)) {
+                cell.seen = cell.seen.filter(site.ledger.unsaved);
+                cell.tracked = false;
+                track(cell);
+                site.cells.leave(cell);
+            } else if (entry.seen.any(site.ledger.lost)) {
+                repair(cell);
+                tracked.add(new Tracked(cell, cell.seen, now));
+            } else {
+                if (now - entry.sinceNanos >= SWEEP_NANOS) {
+                    site.ledger.enquire(entry.seen, now - entry.sinceNanos >= SLOW_NANOS);
+                }
+                tracked.add(entry);
+            }
+            tracked.remove(); // last, so that the queue is not empty and no second timer is set
+        }
+        if (!tracked.isEmpty()) {
+            site.loop.schedule(SWEEP_NANOS, this::sweep);
+        }
+    }
+
+    /** If the cell has seen a lost record: fails the threads that saw it too, and undoes the void versions. */
+    private void repair(Cell cell) {
+        if (cell.repairing || !cell.seen.any(site.ledger.lost)) {
+            return;
+        }
+        cell.repairing = true;
+        site.cells.use(cell);
+        for (Strand occupant : cell.occupants()) {
+            if (occupant.activeIn == cell) {
+                occupant.deps = occupant.deps.union(cell.seen);
+            }
+            killIfVoid(occupant);
+        }
+        site.origin.chore(janitor -> {
+            Deps[] undone = {Deps.NONE};
+            site.saves.rollBack(janitor, cell, Saves.ALL, () -> {
+                undone[0] = cell.seen.filter(site.ledger.lost);
+                if (cell.history != null) {
+                    cell.history = cell.history.without(site.ledger.lost);
+                }
+            });
+            janitor.await(() -> {
+                cell.seen = cell.seen.beyond(undone[0]);
+                cell.repairing = false;
+                cell.wakeSleepers();
+                site.cells.leave(cell);
+                return true;
+            });
+        });
+    }
+}

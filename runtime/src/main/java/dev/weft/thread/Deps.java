@@ -1,0 +1,134 @@
+package dev.weft.thread;
+
+import dev.weft.model.Stamp;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.Arrays;
+
+/**
+ * Records that a thread or an object has seen, and that may not be saved yet. Immutable. A shard saves in order, so one
+ * entry, the highest, stands for all of a shard's records in one term.
+ */
+final class Deps implements Writable {
+    static final Deps NONE = new Deps(new long[0], 0);
+
+    /** Pairs of a shard and a stamp, sorted by both. */
+    private final long[] pairs;
+
+    private final int size;
+
+    /** Chooses entries. */
+    interface Filter {
+        boolean keeps(int shard, long stamp);
+    }
+
+    private Deps(long[] pairs, int size) {
+        this.pairs = pairs;
+        this.size = size;
+    }
+
+    static Deps of(int shard, long stamp) {
+        return new Deps(new long[] {shard, stamp}, 1);
+    }
+
+    static Deps read(In in) {
+        int size = in.count();
+        if (size == 0) {
+            return NONE;
+        }
+        long[] pairs = new long[2 * size];
+        for (int i = 0; i < pairs.length; i += 2) {
+            pairs[i] = in.count();
+            pairs[i + 1] = Stamp.of(in.count(), in.varint());
+        }
+        return new Deps(pairs, size);
+    }
+
+    @Override
+    public void write(Out out) {
+        out.varint(size);
+        for (int i = 0; i < size; i++) {
+            out.varint(shard(i)).varint(Stamp.term(stamp(i))).varint(Stamp.index(stamp(i)));
+        }
+    }
+
+    int size() {
+        return size;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    int shard(int index) {
+        return (int) pairs[2 * index];
+    }
+
+    long stamp(int index) {
+        return pairs[2 * index + 1];
+    }
+
+    /** Entries of one shard and term have the same key. */
+    private long key(int index) {
+        return index == size ? Long.MAX_VALUE : pairs[2 * index] << 32 | Stamp.term(stamp(index));
+    }
+
+    Deps union(Deps other) {
+        if (other == this || other.isEmpty()) {
+            return this;
+        }
+        if (isEmpty()) {
+            return other;
+        }
+        long[] merged = new long[2 * (size + other.size)];
+        int length = 0;
+        for (int i = 0, j = 0; i < size || j < other.size; length += 2) {
+            long mine = key(i);
+            long theirs = other.key(j);
+            merged[length] = Math.min(mine, theirs) >>> 32;
+            merged[length + 1] = Math.max(mine <= theirs ? stamp(i++) : 0, theirs <= mine ? other.stamp(j++) : 0);
+        }
+        return new Deps(merged, length / 2);
+    }
+
+    /** The entries that the other set does not stand for. */
+    Deps beyond(Deps other) {
+        int[] at = {0};
+        return filter((shard, stamp) -> {
+            long key = (long) shard << 32 | Stamp.term(stamp);
+            while (other.key(at[0]) < key) {
+                at[0]++;
+            }
+            return other.key(at[0]) != key || other.stamp(at[0]) < stamp;
+        });
+    }
+
+    /** Asks about each entry once, in order. Gives this very set if all stay. */
+    Deps filter(Filter filter) {
+        int first = 0;
+        while (first < size && filter.keeps(shard(first), stamp(first))) {
+            first++;
+        }
+        if (first == size) {
+            return this;
+        }
+        long[] kept = Arrays.copyOf(pairs, 2 * size - 2);
+        int count = first;
+        for (int i = first + 1; i < size; i++) {
+            if (filter.keeps(shard(i), stamp(i))) {
+                System.arraycopy(pairs, 2 * i, kept, 2 * count++, 2);
+            }
+        }
+        return count == 0 ? NONE : new Deps(kept, count);
+    }
+
+    boolean any(Filter filter) {
+        for (int i = 0; i < size; i++) {
+            if (filter.keeps(shard(i), stamp(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

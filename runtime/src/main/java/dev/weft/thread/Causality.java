@@ -29,6 +29,10 @@ final class Causality {
 
     /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */
     boolean meet(Strand strand, Cell cell) {
+        if (cell.discarded) {
+            site.fence.kill(strand, "the service of " + cell.ref + " was broken off as it entered");
+            strand.checkAlive();
+        }
         if (strand.deps == cell.seen && !cell.repairing && (!cell.exposed || cell.seen.isEmpty())) {
             return true;
         }

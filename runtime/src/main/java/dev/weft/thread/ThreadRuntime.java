@@ -293,7 +293,14 @@ public final class ThreadRuntime implements Threads {
                 return;
             }
         }
-        perform(strand, Op.ENTER, ref, Reply.EMPTY);
+        try {
+            perform(strand, Op.ENTER, ref, Reply.EMPTY);
+        } catch (ThreadFailedError e) {
+            try (var _ = loop.lock()) {
+                strand.popHold(ref); // it may have died with the monitor, waiting to go on; no exit will follow
+            }
+            throw e;
+        }
     }
 
     @Override

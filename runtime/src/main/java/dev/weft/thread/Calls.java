@@ -32,7 +32,8 @@ final class Calls {
 
     /** Performs the operation wherever the object is. */
     Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
-        Route route = new Route(site, strand, op, ref, 0);
+        Route route = new Route(site, strand, op, ref, strand.waitedMillis);
+        strand.waitedMillis = 0;
         for (int bounces = 0; ; bounces++) {
             strand.await(route::find);
             if (route.isHere()) {

@@ -25,9 +25,10 @@ final class Route {
     private boolean delayed;
     private final long sinceNanos;
 
-    /** @param delayMillis how long the operation has already been looking, on other members */
+    /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
     Route(Site site, Strand strand, Op op, Ref ref, int delayMillis) {
         this.sinceNanos = site.loop.nanoTime() - delayMillis * Limits.MILLI;
+        this.delayed = delayMillis > 0;
         this.site = site;
         this.strand = strand;
         this.op = op;

@@ -72,6 +72,8 @@ final class Strand implements Loop.Gate {
     /** Calls that the head is inside, on all members. Own thread only. */
     int depth;
 
+    /** How long the thread waited for this member to rejoin, which its first call counts as its own. Own thread only. */
+    int waitedMillis;
     /** Runtime calls since the thread last parked. Own thread only. */
     int steps;
 

@@ -173,7 +173,9 @@ public final class ThreadRuntime implements Threads {
             }
             return strand;
         }
+        long askedNanos = loop.nanoTime();
         Strand attached = withSite(site -> site.origin.attach());
+        attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
         strands.set(attached);
         return attached;
     }

@@ -83,16 +83,15 @@ final class ThreadRules {
                 Rule.P3,
                 raised.count() <= (sent.repeat() ? 2 : 1),
                 () -> "raised " + raised.count() + " times in " + op);
-        // Until the head has arrived, nobody outside knows which node it is on.
+        // Until the head has arrived, nobody outside knows which node it is on, and it does not look at its status.
+        // Then
+        // the interrupt is timed by its call's return, which says nothing if that was Thread.interrupt.
         boolean arrived = raised.arrivedAt() + timeline.clockError() < sent.sentAt();
-        List<String> ends = List.of(sent.sender(), raised.head());
-        boolean reachable = !timeline.hit(ends, sent.sentAt(), raised.raisedAt())
-                && (arrived || !timeline.troubled(op.client(), op.from(), raised.raisedAt()));
-        if (raised.count() > 0 && !sent.repeat() && reachable) {
-            long raisedAt = raised.raisedAt();
-            if (!arrived && sent.way() != Event.Way.THREAD) {
-                raisedAt = Math.min(raisedAt, sent.returnedAt());
-            }
+        boolean timed = arrived
+                ? !timeline.hit(List.of(sent.sender(), raised.head()), sent.sentAt(), raised.raisedAt())
+                : sent.way() != Event.Way.THREAD && !timeline.troubled(op.client(), op.from(), raised.raisedAt());
+        if (raised.count() > 0 && !sent.repeat() && timed) {
+            long raisedAt = arrived ? raised.raisedAt() : Math.min(raised.raisedAt(), sent.returnedAt());
             verdict.checkTime(
                     Rule.P3,
                     raisedAt - sent.sentAt(),

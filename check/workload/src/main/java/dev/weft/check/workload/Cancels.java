@@ -4,6 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.check.record.Event;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -97,6 +98,21 @@ final class Cancels {
         delayMillis = random.nextInt(posture == Posture.SPIN ? 20 : random.nextInt(4) == 0 ? 3 : 2_000);
         hops = random.nextInt(1, 6);
         op = session.begin(Event.Kind.CANCEL, "");
+    }
+
+    /** Has every node load a head's classes. A head that is loading them has its status set, but is late to look. */
+    static void warmUp(Session session) {
+        List<Session.Helper> heads = new ArrayList<>();
+        for (int i = 0; i < Keys.RELAYS; i++) {
+            int number = i;
+            heads.add(session.help(() -> {
+                Relay relay = session.keys.relay(number);
+                Thread.currentThread().interrupt();
+                new Linger(Posture.values()[number % Posture.values().length], relay).via(List.of(relay), List.of());
+            }));
+        }
+        // A client that is restarted during a fault does without.
+        heads.forEach(head -> session.attempt(0, head::await));
     }
 
     static void run(Session session, RandomGenerator random) {

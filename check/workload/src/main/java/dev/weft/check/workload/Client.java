@@ -39,6 +39,7 @@ public final class Client {
 
     private void run() throws InterruptedException {
         Load load = session.load;
+        Cancels.warmUp(session);
         arrivals(load.rate(), Plans::run);
         arrivals(Math.clamp(load.rate() / 20, 5, 25), Holds::run);
         arrivals(Math.clamp(load.rate() / 10, 10, 100), Cancels::run);

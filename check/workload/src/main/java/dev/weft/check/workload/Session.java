@@ -9,6 +9,7 @@ import dev.weft.check.record.Recorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -77,8 +78,8 @@ final class Session implements AutoCloseable {
             task.run();
             return new Event.Ended(op, now(), Event.Outcome.RETURNED, "");
         } catch (Throwable thrown) {
-            Throwable cause =
-                    thrown instanceof ExecutionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+            boolean wrapped = thrown instanceof ExecutionException || thrown instanceof CompletionException;
+            Throwable cause = wrapped && thrown.getCause() != null ? thrown.getCause() : thrown;
             if (cause instanceof ThreadFailedError) {
                 return new Event.Ended(op, now(), Event.Outcome.FAILED, String.valueOf(cause.getMessage()));
             }

@@ -1,0 +1,183 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.assertFailsInTime;
+import static dev.weft.tests.harness.Promises.joinAll;
+import static dev.weft.tests.harness.Promises.retrying;
+import static dev.weft.tests.harness.Promises.since;
+import static dev.weft.tests.harness.Promises.startMany;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.LogicalThread;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The node in the middle of a chain is killed, and the thread's head is left behind on another. */
+@OnCluster
+class CrashTest {
+    /** In the memory of the head's node: counts what the dead thread does, and lets it out of library code. */
+    private static final AtomicLong STEPS = new AtomicLong();
+
+    private static final Semaphore LIBRARY = new Semaphore(0);
+
+    /** A thread that has written under the first box's lock, and whose head is on the third box's node. */
+    private record Chain(Box held, Box middle, Box head, LogicalThread<Object> thread, long token) {
+        static Chain start(Box.Code<Object> atHead) throws InterruptedException {
+            List<Box> boxes = Box.apart(4);
+            Box held = boxes.get(0);
+            Box arrived = boxes.get(3);
+            List<Box> route = List.of(boxes.get(1), boxes.get(2));
+            LogicalThread<Object> thread = Weft.start(() -> held.locked(() -> {
+                held.add(1);
+                long token = Weft.fencingToken(held);
+                return Box.through(route, () -> {
+                    arrived.add(token);
+                    return atHead.run();
+                });
+            }));
+            long token = arrived.awaitCount(1);
+            // The head is on its way back from telling us.
+            Thread.sleep(300);
+            return new Chain(held, boxes.get(1), boxes.get(2), thread, token);
+        }
+
+        void killMiddle() {
+            String node = middle.node();
+            long killedAt = System.nanoTime();
+            Faults.kill(node);
+            assertFailsInTime(thread, killedAt);
+        }
+
+        /** The lock is freed with the write undone, and by then the head has stopped. */
+        void assertFenced() throws Exception {
+            assertThat(retrying(held::count)).isZero();
+            long steps = head.call(STEPS::get);
+            Thread.sleep(300);
+            assertThat(head.call(STEPS::get)).isEqualTo(steps);
+        }
+    }
+
+    @Test
+    void aNodeRestartedAtOnceFailsItsOldThreadsAndReusesNothing() throws Exception {
+        Chain chain = Chain.start(() -> {
+            Thread.sleep(EVENTUALLY);
+            return 0;
+        });
+        String node = chain.middle.node();
+        String oldId = chain.middle.call(() -> Weft.start(() -> 0).id());
+        LogicalThread<Boolean> failure = Weft.start(() -> {
+            assertFailsInTime(chain.thread, System.nanoTime());
+            return true;
+        });
+        Faults.kill(node);
+        Faults.start(node);
+        failure.join();
+        chain.assertFenced();
+        Faults.awaitReady();
+        Box held = chain.held;
+        assertThat(held.locked(() -> Weft.fencingToken(held))).isGreaterThan(chain.token);
+        Box again = Stream.generate(Box::fresh)
+                .filter(box -> box.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+        String incarnation = oldId.substring(0, oldId.indexOf('-') + 1);
+        assertThat(again.call(() -> Weft.start(() -> 0).id())).doesNotStartWith(incarnation);
+    }
+
+    @Test
+    void aDeadThreadThatSpinsIsStoppedBeforeItsLockIsFreed() throws Exception {
+        Chain chain = Chain.start(() -> {
+            while (STEPS.incrementAndGet() > 0) {
+                Thread.onSpinWait();
+            }
+            return 0;
+        });
+        chain.killMiddle();
+        chain.assertFenced();
+    }
+
+    @Test
+    void aDeadThreadThatSwallowsTheErrorIsStoppedAndWritesNothing() throws Exception {
+        Box written = Box.fresh();
+        Chain chain = Chain.start(() -> {
+            boolean warned = false;
+            while (STEPS.incrementAndGet() > 0) {
+                try {
+                    if (warned) {
+                        written.add(1);
+                    }
+                    Thread.sleep(5);
+                } catch (Throwable swallowed) {
+                    warned = true;
+                }
+            }
+            return 0;
+        });
+        chain.killMiddle();
+        chain.assertFenced();
+        assertThat(retrying(written::count)).isZero();
+    }
+
+    @Test
+    void aDeadThreadStuckInLibraryCodeKeepsItsOwnLocksUntilItIsOutAndNoOthers() throws Exception {
+        Chain stuck = Chain.start(() -> {
+            LIBRARY.acquireUninterruptibly();
+            return 0;
+        });
+        Box other = Box.beside(stuck.held);
+        Box middle = stuck.middle;
+        LogicalThread<Long> sleeper =
+                Weft.start(() -> other.locked(() -> middle.call(() -> middle.awaitCount(middle.add(1) + 1))));
+        middle.awaitCount(1);
+        stuck.killMiddle();
+        assertFailsInTime(sleeper, System.nanoTime());
+        assertThat(retrying(other::count)).isZero();
+        LogicalThread<Long> rival = Weft.start(stuck.held::count);
+        Thread.sleep(3_000);
+        assertThat(rival.isAlive()).as("the stuck thread's lock is still held").isTrue();
+        stuck.head.call(() -> {
+            LIBRARY.release();
+            return true;
+        });
+        assertThat(rival.join(EVENTUALLY)).isZero();
+    }
+
+    @Test
+    void aNodeThatReturnsTakesItsShareWithoutFailingAThread() throws Exception {
+        List<Box> boxes = Stream.generate(Box::fresh).limit(200).toList();
+        String node = boxes.getFirst().node();
+        Faults.kill(node);
+        for (Box box : boxes) {
+            retrying(box::count);
+        }
+        Faults.awaitReady();
+        AtomicBoolean over = new AtomicBoolean();
+        List<LogicalThread<Long>> workers = startMany(50, () -> {
+            long plans = 0;
+            for (; !over.get(); plans++) {
+                Box first = boxes.get(ThreadLocalRandom.current().nextInt(100));
+                Box second = boxes.get(ThreadLocalRandom.current().nextInt(100, 200));
+                first.locked(() -> second.add(1) + first.add(1));
+            }
+            return plans;
+        });
+        Faults.start(node);
+        Faults.awaitReady();
+        for (long start = System.nanoTime();
+                boxes.stream().filter(box -> box.node().equals(node)).count() < 20; ) {
+            assertThat(since(start)).as("time for the node to get its share").isLessThan(EVENTUALLY);
+        }
+        over.set(true);
+        long plans = joinAll(workers).stream().reduce(0L, Long::sum);
+        assertThat(boxes.stream().mapToLong(Box::count).sum()).isEqualTo(2 * plans);
+    }
+}

@@ -1,0 +1,35 @@
+package dev.weft.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class SupervisorTest {
+    private final BlockingQueue<String> log = new LinkedBlockingQueue<>();
+
+    private long awaitPid() throws InterruptedException {
+        while (true) {
+            String line = Objects.requireNonNull(log.poll(1, TimeUnit.MINUTES));
+            if (line.startsWith("[sleeper] ")) {
+                return Long.parseLong(line.substring("[sleeper] ".length()));
+            }
+        }
+    }
+
+    @Test
+    void aDeadProcessIsStartedAgainUntilTheSupervisorCloses() throws InterruptedException {
+        long second;
+        try (Supervisor supervisor = new Supervisor(log::add)) {
+            supervisor.add("sleeper", new ProcessBuilder("sh", "-c", "echo $$; exec sleep 600"));
+            long first = awaitPid();
+            assertThat(Signals.send("KILL", first)).isTrue();
+            second = awaitPid();
+            assertThat(second).isNotEqualTo(first);
+        }
+        assertThat(ProcessStat.of(second)).isEmpty();
+    }
+}

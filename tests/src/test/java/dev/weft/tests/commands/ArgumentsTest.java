@@ -1,0 +1,68 @@
+package dev.weft.tests.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that need no cluster. */
+class ArgumentsTest {
+    @TempDir
+    Path dir;
+
+    private static void assertRefused(String advice, Object... args) throws InterruptedException {
+        Command command = Command.weft(args);
+        assertThat(command.awaitExit()).isEqualTo(1);
+        assertThat(command.output()).startsWith("weft: ").contains(advice).doesNotContain("\tat ");
+    }
+
+    @Test
+    void mistakesAreNamedWithTheirFix() throws InterruptedException {
+        Path app = TestCluster.APP;
+        assertRefused("weft cluster up", "cluster", "status", "--dir", dir);
+        assertRefused("missing.jar", "cluster", "up", "--dir", dir, "--nodes", 3, "--app", dir.resolve("missing.jar"));
+        assertRefused("--nodes takes 1 to", "cluster", "up", "--dir", dir, "--nodes", 0, "--app", app);
+        assertRefused("--single", "run", "--app", app, Note.class.getName());
+        assertRefused("full name", "run", "--single", "--app", app, "Note");
+        assertRefused("no main method", "run", "--single", "--app", app, "java.lang.String");
+        assertRefused("3 or 5 controllers", "init", "--dir", dir, "--controllers", "127.0.0.1", "--nodes", 3);
+        assertRefused("--rate", "bench", "plan");
+        assertRefused("--objects", "bench", "peak", "--rate", 7700, "--objects", 1000);
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void aBusyPortIsNamed() throws Exception {
+        Command.weft("init", "--dir", dir, "--controllers", "127.0.0.1:1,127.0.0.1:2,127.0.0.1:3", "--nodes", 3)
+                .awaitSuccess();
+        try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            String listen = "127.0.0.1:" + taken.getLocalPort();
+            assertRefused(
+                    "is in use", "node", "--dir", dir, "--app", TestCluster.APP, "--name", "n", "--listen", listen);
+        }
+    }
+
+    @Test
+    void aProgramRunsAndEndsAsUnderJava() throws InterruptedException {
+        assertThat(TestCluster.runSingle(Note.Echo.class, "--help", "--", "@file", "", "a b", "--dir")
+                        .awaitSuccess())
+                .isEqualTo("[--help, --, @file, , a b, --dir]");
+        Command thrower = TestCluster.runSingle(Note.Echo.class);
+        assertThat(thrower.awaitExit()).isEqualTo(1);
+        assertThat(thrower.output())
+                .contains("IllegalStateException: nothing to echo")
+                .endsWith("[]");
+    }
+
+    @Test
+    void classpathNamesTheApiJar() throws InterruptedException {
+        Path jar = Path.of(Command.weft("classpath").awaitSuccess());
+        assertThat(jar).isRegularFile();
+        assertThat(jar.getFileName().toString()).startsWith("weft-api");
+    }
+}

@@ -1,0 +1,75 @@
+package dev.weft.tests.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.local.Installation;
+import dev.weft.local.ProcessStat;
+import dev.weft.local.Role;
+import dev.weft.local.Signals;
+import dev.weft.tests.harness.Command;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Small runs, judged on their answers alone: how fast they are depends on the machine. */
+class BenchCommandTest {
+    @TempDir
+    Path scratch;
+
+    private Command weft(String words) {
+        ProcessBuilder builder = Installation.current().command(Role.TOOL, List.of(), List.of(words.split(" ")));
+        builder.environment().put("TMPDIR", scratch.toString());
+        return Command.start(builder);
+    }
+
+    @Test
+    void peakIsRightThroughTheKillOfANode() throws InterruptedException {
+        try (Command bench =
+                weft("bench peak --rate 50 --nodes 4 --objects 2000 --warmup 10 --seconds 9 --kill-node")) {
+            assertThat(bench.awaitExit()).as(bench.output()).isIn(0, 2);
+            assertThat(bench.output()).contains("plans failed and were started again", "back to full rate");
+            assertThat(bench.output().lines().toList().getLast())
+                    .matches("plans/s=\\d+ p50_ms=\\S+ p99_ms=\\S+ p999_ms=\\S+ cancel_max_ms=\\S+ failure_max_ms=\\d+"
+                            + " live_threads=\\d+ cpu_s_per_1000=\\S+ violations=0");
+        }
+        assertThat(scratch).isEmptyDirectory();
+    }
+
+    @Test
+    void nothingOutlivesAKilledBenchNotEvenAFrozenNode() throws InterruptedException {
+        List<ProcessHandle> started;
+        try (Command bench = weft("bench peak --rate 10 --nodes 1 --objects 400")) {
+            bench.awaitLine("warm-up");
+            started = bench.process().descendants().toList();
+            assertThat(started).as("3 controllers, a node and 2 clients").hasSize(6);
+            Signals.send("STOP", started.getFirst().pid());
+        }
+        long deadline = System.nanoTime() + Command.PATIENCE.toNanos();
+        for (ProcessHandle process : started) {
+            while (ProcessStat.of(process.pid())
+                    .filter(stat -> stat.state() != 'Z')
+                    .isPresent()) {
+                assertThat(System.nanoTime())
+                        .as("pid %d lives on", process.pid())
+                        .isLessThan(deadline);
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
+    void anInterruptedDemoLeavesNeitherProcessesNorFiles() throws InterruptedException {
+        try (Command demo = weft("demo")) {
+            demo.awaitLine("starting");
+            while (demo.process().isAlive() && demo.process().children().count() < 4) {
+                Thread.sleep(10);
+            }
+            List<ProcessHandle> started = demo.process().descendants().toList();
+            demo.process().toHandle().destroy();
+            assertThat(demo.awaitExit()).isEqualTo(128 + 15);
+            assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+        }
+        assertThat(scratch).isEmptyDirectory();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.tests.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import dev.weft.local.Folders;
+import dev.weft.local.LocalCluster;
+import dev.weft.local.LocalProcess;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+    @TempDir
+    Path parent;
+
+    @AfterEach
+    void stopAll() throws IOException {
+        try (Stream<Path> dirs = Files.list(parent)) {
+            dirs.filter(LocalCluster::exists)
+                    .forEach(dir -> LocalCluster.open(dir).close());
+        }
+    }
+
+    private static void up(Path dir) throws InterruptedException {
+        Command.weft("cluster", "up", "--dir", dir, "--nodes", 3, "--app", TestCluster.APP)
+                .awaitSuccess();
+    }
+
+    private static JsonObject status(Path dir) throws InterruptedException {
+        return JsonParser.parseString(Command.weft("cluster", "status", "--dir", dir, "--json")
+                        .awaitSuccess())
+                .getAsJsonObject();
+    }
+
+    private static Command note(Path dir, String text, int exitCode) {
+        return Command.weft("run", "--dir", dir, "--app", TestCluster.APP, Note.class.getName(), text, exitCode);
+    }
+
+    @Test
+    void aFolderKeepsItsDataThroughAKillAStopAndACopy() throws Exception {
+        Path dir = parent.resolve("a cluster");
+        up(dir);
+        JsonObject status = status(dir);
+        assertThat(status.get("ready").getAsBoolean()).isTrue();
+        assertThat(status.getAsJsonArray("processes"))
+                .hasSize(6)
+                .allSatisfy(process -> assertThat(process.getAsJsonObject().keySet())
+                        .contains("name", "role", "pid", "alive", "address", "dataDir"));
+        Command first = note(dir, "a", 7);
+        assertThat(first.awaitExit()).isEqualTo(7);
+        assertThat(first.output()).isEqualTo("note=a");
+
+        LocalCluster cluster = LocalCluster.open(dir);
+        cluster.kill("node-2");
+        assertThat(cluster.ready()).isFalse();
+        Command.weft("cluster", "start", "node-2", "--dir", dir).awaitSuccess();
+        cluster.awaitReady(Command.PATIENCE);
+
+        Command.weft("cluster", "down", "--dir", dir).awaitSuccess();
+        assertThat(cluster.processes()).noneMatch(LocalProcess::alive);
+        assertThat(status(dir).get("ready").getAsBoolean()).isFalse();
+        Path copy = parent.resolve("copy");
+        Folders.copy(dir, copy);
+
+        // The copy finds its ports taken by the original, and from then on the two know nothing of each other.
+        up(dir);
+        up(copy);
+        assertThat(note(dir, "b", 0).awaitSuccess()).isEqualTo("note=ab");
+        assertThat(note(copy, "c", 0).awaitSuccess()).isEqualTo("note=ac");
+        Command.weft("cluster", "down", "--dir", copy).awaitSuccess();
+        assertThat(cluster.processes()).allMatch(LocalProcess::alive);
+    }
+}

@@ -2,13 +2,11 @@ package dev.weft.cli;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
+import dev.weft.member.Routes;
 import dev.weft.model.Address;
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.SocketException;
 import java.net.UnknownHostException;
 
 /** Checks and defaults for the address on which a process listens. */
@@ -42,21 +40,16 @@ final class Hosts {
         }
     }
 
-    /** This machine's address on its route to the controllers: loopback if they are on loopback. */
     static String facing(ClusterConfig config) {
-        // Connecting a datagram socket looks up the route and sends nothing.
-        try (DatagramSocket socket = new DatagramSocket()) {
-            socket.connect(new InetSocketAddress(
-                    controllerHost(config), config.controllers().getFirst().port()));
-            return socket.getLocalAddress().getHostAddress();
-        } catch (SocketException e) {
+        try {
+            return Routes.facing(config).getHostAddress();
+        } catch (IOException e) {
             throw new UserError("this machine has no route to the controllers " + config.controllers(), e);
         }
     }
 
-    /** The name of a machine that the user has not named. */
     static String defaultMachine(String host) {
-        return resolve(host).isLoopbackAddress() ? "localhost" : host;
+        return Routes.machine(resolve(host));
     }
 
     private static InetAddress controllerHost(ClusterConfig config) {

@@ -109,13 +109,8 @@ final class MachineCommand implements Callable<Integer> {
             }
             String node = machine + "-" + (index + 1);
             List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataRoot.resolve(node), app.jars);
-            commands.put(node, weft.command(Role.NODE, heapShare(), args));
+            commands.put(node, weft.command(Role.NODE, List.of(Server.heapOption(nodes)), args));
         }
         return commands;
-    }
-
-    /** A JVM's default, a quarter of the memory, would let many nodes together promise more than there is. */
-    private List<String> heapShare() {
-        return List.of("-XX:MaxRAMPercentage=" + 70.0 / nodes);
     }
 }

@@ -231,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
             }
             LocalProcess planned = folder.describe(roster, entry);
             long logOffset = planned.log().toFile().length();
-            long pid = lifetime.start(command(planned, folder.app(roster))).pid();
+            long pid = lifetime.start(command(planned, roster)).pid();
             entry = entry.startedAs(
                     pid, ProcessStat.of(pid).map(ProcessStat::startTicks).orElse(0L));
             folder.write(roster.with(entry));
@@ -239,11 +239,16 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
-    private ProcessBuilder command(LocalProcess process, List<Path> app) {
+    private ProcessBuilder command(LocalProcess process, Roster roster) {
+        List<Path> app = folder.app(roster);
+        List<String> options = new ArrayList<>(jvmOptions);
+        if (process.role() == Role.NODE) {
+            options.addFirst(Server.heapOption(roster.withRole(Role.NODE).size()));
+        }
         List<String> args = process.role() == Role.NODE
                 ? Server.nodeArgs(dir(), process.name(), process.machine(), process.address(), process.dataDir(), app)
                 : Server.controllerArgs(dir(), process.machine(), process.address(), process.dataDir());
-        ProcessBuilder command = weft.command(process.role(), jvmOptions, args)
+        ProcessBuilder command = weft.command(process.role(), options, args)
                 .directory(dir().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

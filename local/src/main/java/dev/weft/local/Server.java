@@ -1,6 +1,8 @@
 package dev.weft.local;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.weft.model.Address;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +10,12 @@ import java.util.List;
 /** The command lines of nodes and controllers, and the line by which each says that it has started. */
 public final class Server {
     private static final String STARTED = " is listening on ";
+
+    private static final double HEAP_SHARE = 0.6;
+    private static final long LEAST_HEAP_BYTES = 256L << 20;
+
+    /** A larger heap would need wider references. */
+    private static final long MOST_HEAP_BYTES = 30L << 30;
 
     private Server() {}
 
@@ -18,6 +26,17 @@ public final class Server {
 
     static boolean saysStarted(String output) {
         return output.contains(STARTED);
+    }
+
+    /**
+     * Gives each of a machine's nodes its share of the memory; by default each JVM would grow into a quarter of it. A
+     * percentage, unlike {@code -Xmx}, yields to an {@code -Xmx} of the user's.
+     */
+    public static String heapOption(int nodes) {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        double heap = Math.clamp(memory * HEAP_SHARE / nodes, LEAST_HEAP_BYTES, MOST_HEAP_BYTES);
+        return "-XX:MaxRAMPercentage=" + Math.min(100, 100 * heap / memory);
     }
 
     /** The arguments of {@code weft node}. */

@@ -29,7 +29,7 @@ public final class LoadOptions {
             names = "--warmup",
             paramLabel = "S",
             description = "Seconds of load before the window. Default: ${DEFAULT-VALUE}.")
-    int warmupSeconds = 30;
+    int warmupSeconds = 45;
 
     @Option(
             names = "--objects",

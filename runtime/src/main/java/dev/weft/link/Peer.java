@@ -157,12 +157,15 @@ final class Peer implements Inbox.Sink {
             answer();
         }
         boolean waiting = isWaiting();
-        // Without a lease, this member is the likelier one to be cut off.
-        if (heard || !waiting || !membership.leased()) {
+        if (heard || !waiting) {
             silence.reset();
             heard = !waiting;
         } else {
             silence.advance(stepNanos);
+            if (!membership.leased()) {
+                // This member is the likelier one to be cut off. Its callers' patience runs out all the same.
+                silence.putOffComplaint();
+            }
             pursue();
         }
         if (!waiting && !owesAck) {

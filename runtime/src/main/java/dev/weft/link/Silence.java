@@ -67,6 +67,10 @@ final class Silence {
         return connectionNanos >= (proven ? REPLACE_AFTER_PROBE_NANOS : REPLACE_UNPROVEN_NANOS);
     }
 
+    void putOffComplaint() {
+        lastComplaint = nanos + COMPLAIN_NANOS - REPEAT_NANOS;
+    }
+
     boolean takeComplaint() {
         if (nanos < Math.max(COMPLAIN_NANOS, lastComplaint + REPEAT_NANOS)) {
             return false;

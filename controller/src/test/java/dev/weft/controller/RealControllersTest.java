@@ -26,10 +26,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,6 +189,34 @@ class RealControllersTest {
         ClusterStatus.MemberInfo member = awaitSettled().members().getFirst();
         assertThat(member.draining()).isTrue();
         assertThat(member.incarnation()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void aLeaderWhoseDiskStallsHandsOver() {
+        for (int index = 0; index < controllers.length; index++) {
+            stop(index);
+        }
+        // Ratis's own test hooks: every log writer waits for the first leader, and that leader's waits on.
+        String writerStarts = "SegmentedRaftLogWorker.runWorker";
+        String entriesArrive = "RaftServerImpl.appendEntries";
+        CompletableFuture<String> firstLeader = new CompletableFuture<>();
+        CompletableFuture<Boolean> diskReturns = new CompletableFuture<>();
+        CodeInjectionForTesting.put(entriesArrive, (_, leader, _) -> firstLeader.complete(leader.toString()));
+        CodeInjectionForTesting.put(
+                writerStarts, (seat, _, _) -> firstLeader.join().equals(seat.toString()) && diskReturns.join());
+        try {
+            for (int index = 0; index < controllers.length; index++) {
+                start(index);
+            }
+            admin.drain("n1", LIMIT);
+            assertThat(firstLeader.join()).doesNotStartWith(admin.status(LIMIT).leader() + "-");
+        } finally {
+            firstLeader.complete("none");
+            diskReturns.complete(true);
+            CodeInjectionForTesting.remove(writerStarts);
+            CodeInjectionForTesting.remove(entriesArrive);
+        }
+        assertThat(awaitSettled().members().getFirst().draining()).isTrue();
     }
 
     @Test

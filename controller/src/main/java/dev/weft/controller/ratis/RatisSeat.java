@@ -20,6 +20,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.GroupManagementRequest;
 import org.apache.ratis.protocol.Message;
@@ -30,7 +34,6 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -46,7 +49,6 @@ final class RatisSeat {
     private static final Logger log = LoggerFactory.getLogger(RatisSeat.class);
     private static final int LEAST_PATIENCE_LOOKS = 750 / LOOK_MILLIS;
     private static final int MOST_PATIENCE_LOOKS = 12_000 / LOOK_MILLIS;
-    private static final long STEP_DOWN_MILLIS = 1_000;
 
     private final Loop loop;
     private final Consensus.Listener listener;
@@ -67,8 +69,10 @@ final class RatisSeat {
     private volatile RaftServer.@Nullable Division division;
     private volatile boolean abandoned;
 
-    // Only the lookout's thread uses these two.
+    // Only the lookout's thread uses these.
     private Standing told = Standing.NONE;
+    private int unreadyLooks;
+
     private int patienceLooks = LEAST_PATIENCE_LOOKS;
 
     RatisSeat(Loop loop, Consensus.Listener listener, ClusterConfig config, Executor lookout) {
@@ -163,30 +167,67 @@ final class RatisSeat {
 
     /**
      * Runs every {@link #LOOK_MILLIS}. Ratis keeps a leader whose own disk has stalled, though it can commit nothing,
-     * and knows nothing of a stalled loop; so such a leader is made to step down.
+     * and knows nothing of a stalled loop; so such a leader hands over.
      */
     void look() {
         tellStanding();
-        if (!told.leads()) {
-            uncommittedLooks.set(0);
-            loopLooks.set(0);
+        RaftServer.Division member = division;
+        if (member == null || !member.getInfo().isLeader()) {
+            forgetWaits();
             return;
         }
+        // A new leader is not ready until its own first entry commits.
+        unreadyLooks = told.leads() ? 0 : unreadyLooks + 1;
         if (loopLooks.getAndIncrement() == 0) {
             loop.execute(() -> loopLooks.set(0));
         }
         int waited = Math.max(loopLooks.get(), uncommittedLooks.updateAndGet(looks -> looks == 0 ? 0 : looks + 1));
-        if (waited > patienceLooks) {
+        if (waited > patienceLooks || unreadyLooks > 2 * patienceLooks) {
             // If every disk is slow, leaders must not take turns for ever.
             patienceLooks = Math.min(2 * patienceLooks, MOST_PATIENCE_LOOKS);
-            uncommittedLooks.set(0);
-            loopLooks.set(0);
-            var _ = call((to, group) -> to.transferLeadershipAsync(new TransferLeadershipRequest(
-                    client, to.getId(), group, calls.incrementAndGet(), null, STEP_DOWN_MILLIS)));
-            tell(to -> log.warn("Stepped down as leader: this controller's disk or loop was stalled"));
-        } else if (waited <= 1 && patienceLooks > LEAST_PATIENCE_LOOKS) {
+            forgetWaits();
+            Thread.ofPlatform().name("weft-hand-over").daemon().start(() -> handOver(member));
+        } else if (told.leads() && waited <= 1 && patienceLooks > LEAST_PATIENCE_LOOKS) {
             patienceLooks--;
         }
+    }
+
+    /**
+     * Has a follower stand for election at once. Merely stepping down does not do: this seat's timer would usually fire
+     * first, and it would lead again. Blocks.
+     */
+    private void handOver(RaftServer.Division member) {
+        for (RaftPeer peer : member.getRaftConf().getCurrentPeers()) {
+            var request = StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(member.getId().toByteString())
+                            .setReplyId(peer.getId().toByteString())
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                    .setId(member.getMemberId().getGroupId().toByteString())))
+                    .setLeaderLastEntry(
+                            TermIndexProto.newBuilder().setTerm(member.getInfo().getCurrentTerm()))
+                    .build();
+            try {
+                if (member.getInfo().isLeader()
+                        && !peer.getId().equals(member.getId())
+                        && member.getRaftServer()
+                                .getServerRpc()
+                                .startLeaderElection(request)
+                                .getServerReply()
+                                .getSuccess()) {
+                    log.warn("Handed over the lead: this controller's disk or loop was stalled");
+                    return;
+                }
+            } catch (IOException e) {
+                log.debug("{} cannot take over: {}", peer, e.toString());
+            }
+        }
+    }
+
+    private void forgetWaits() {
+        uncommittedLooks.set(0);
+        loopLooks.set(0);
+        unreadyLooks = 0;
     }
 
     private void tellStanding() {

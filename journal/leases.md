@@ -1,0 +1,37 @@
+# Leases and evictions
+
+**Problem.** A lock may move only when its holder cannot run, callers need an error within 5 s, and a killed node should
+cost far less than that.
+
+## Choices
+
+- **Every controller grants on its own.** Renewals through the leader would put elections inside the lease. With a
+  majority of separate grants, killing or pausing the leader cost no member its lease in any run.
+- **An incarnation is an epoch number.** The plan had nodes remember the highest epoch, incarnation and term. This way
+  one number covers the first two, and "gone" can be told from "not heard of yet" by comparing with the view's epoch.
+- **Nothing is acknowledged by message.** Members repeat a request until the replicated state shows it, so a new leader
+  starts with empty hands and loses nothing.
+- **A crash is proved from `/proc`.** A refused connection is no proof: a firewall can refuse for a live process. Boot
+  ID and pid namespace were the planned host identity. We added the user (`hidepid`), the time namespace (it shifts
+  start times) and the IP addresses (machines restored from one snapshot share a boot ID), by reasoning, not after a failure.
+- **A renewal that acknowledges no recent grant is granted, but asked for again at once.** Otherwise a member that
+  stalls for a second at a time would hold a lease and still count as silent.
+- **Links between nodes are judged before links to clients.** The plan evicted clients first, which costs every client
+  when one node is cut off from all its peers.
+
+## Measured
+
+Four idle nodes and three controllers as processes on 20 shared vCPUs, at a load average near 50, as seen by a client.
+
+| event | evicted | stable | runs |
+| --- | --- | --- | --- |
+| `kill -9` of a node | 44 to 73 ms | 53 to 109 ms; all shards served at 70 to 172 ms | 5 |
+| a node paused | 2.3 to 2.4 s, on its peers' complaints | 2.6 to 2.7 s | 2 |
+| the leader killed or paused, and a node killed | | 0.95 to 1.16 s | 3 |
+| a thread condemned | | median 21 ms, p99 48 ms | 200 |
+
+On the fake clock, with 4,000 members and 2,000 shards, a whole view was 272 KB and a proved crash was stable in 106 ms,
+of which 100 are the gap between epochs.
+
+Taking out the lease wait fails three of the fake-clock tests. Taking out a restarted controller's assumption that it
+has just granted everybody fails one.

@@ -1,0 +1,72 @@
+package dev.weft.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.membership.ViewDelta.Condemned;
+import dev.weft.membership.ViewDelta.StuckOn;
+import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.placement.Layout;
+import dev.weft.wire.In;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterViewTest {
+    private static final byte[] NO_SHARDS = Codec.bytes(out -> Layout.EMPTY.writeSince(0, out));
+    private static final ThreadId THREAD = new ThreadId(1, 7);
+
+    private final ClusterView first = ClusterView.EMPTY.apply(new ViewDelta(
+            0,
+            3,
+            3,
+            0,
+            List.of(peer(1), peer(2), peer(3)),
+            List.of(3L),
+            List.of(),
+            List.of(new Condemned(THREAD, "asked", 3)),
+            List.of(new StuckOn(2, List.of(new View.Stuck(THREAD, List.of(-1L))))),
+            NO_SHARDS));
+    private final ViewDelta next = new ViewDelta(
+            3,
+            5,
+            5,
+            3,
+            List.of(peer(5)),
+            List.of(),
+            List.of(new Departure(2, "node n2", 5, "it died")),
+            List.of(),
+            List.of(),
+            NO_SHARDS);
+
+    @Test
+    void aDeltaEndsWhatItShouldAndLeavesTheOldViewAlone() {
+        ClusterView second = first.apply(ViewDelta.read(new In(Codec.bytes(next))));
+
+        assertThat(second.members()).containsExactly(peer(1), peer(5));
+        assertThat(second.describeGone(2)).isEqualTo("node n2 was evicted because it died");
+        assertThat(second.stuck()).isEmpty();
+        assertThat(second.condemned()).isEmpty();
+        assertThat(first.members()).containsExactly(peer(1), peer(2));
+        assertThat(first.stuck()).hasSize(1);
+        assertThat(first.condemned()).containsEntry(THREAD, "asked");
+    }
+
+    @Test
+    void aWholeViewGoesOnLikeTheOneItCameFrom() {
+        ClusterView copy = ClusterView.read(new In(Codec.bytes(first)));
+
+        assertThat(copy.stuck()).isEqualTo(first.stuck());
+        assertThat(copy.condemned()).isEqualTo(first.condemned());
+        assertThat(Codec.bytes(copy.apply(next))).isEqualTo(Codec.bytes(first.apply(next)));
+    }
+
+    @Test
+    void aDeltaFromAnotherEpochIsRefused() {
+        assertThatThrownBy(() -> ClusterView.EMPTY.apply(next)).hasMessageContaining("does not fit");
+    }
+
+    private static Peer peer(long incarnation) {
+        return new Peer(incarnation, "n" + incarnation, "m", true, new Address("127.0.0.1", 1));
+    }
+}

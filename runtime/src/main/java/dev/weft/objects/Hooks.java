@@ -52,6 +52,15 @@ public final class Hooks {
         }
     }
 
+    public static void serialising(Object instance) {
+        Identity identity = Identity.of(instance);
+        if (identity != null) {
+            refuse(
+                    identity.ref
+                            + " is a shared object, whose state Java's serialisation cannot see. Write its key, or a copy of its state that one of its methods returns.");
+        }
+    }
+
     public static @Nullable Identity identity(Object instance) {
         return Identity.of(instance);
     }

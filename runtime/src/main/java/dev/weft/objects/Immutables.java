@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.LogicalThread;
+import dev.weft.values.Fields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -15,7 +16,6 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.regex.Pattern;
@@ -69,11 +69,7 @@ public final class Immutables {
         Deque<Object> open = new ArrayDeque<>();
         open.push(value);
         while (!open.isEmpty()) {
-            Collection<?> parts = parts(open.pop());
-            if (parts == null) {
-                return false;
-            }
-            for (Object part : parts) {
+            for (Object part : parts(open.pop())) {
                 if (part != null && !isAtom(part) && seen.add(part)) {
                     if (!isFixed(part)) {
                         return false;
@@ -94,53 +90,35 @@ public final class Immutables {
     /** Whether the value itself cannot change. A bare Object is there to be locked, which a copy does not allow. */
     private static boolean isFixed(Object value) {
         Class<?> type = value.getClass();
-        if (READ_ONLY_COLLECTION.matcher(type.getName()).matches()) {
-            return true;
+        if (isJdkCollection(value)) {
+            return READ_ONLY_COLLECTION.matcher(type.getName()).matches();
         }
         return type != Object.class
                 && !type.isArray()
-                && fields(type).stream().allMatch(field -> Modifier.isFinal(field.getModifiers()));
+                && Fields.of(type).stream().allMatch(field -> Modifier.isFinal(field.getModifiers()));
     }
 
-    /** Null if they cannot be seen. */
-    private static @Nullable Collection<?> parts(Object value) {
+    private static Collection<?> parts(Object value) {
         if (value instanceof Object[] array) {
             return Arrays.asList(array);
         }
-        if (value.getClass().getName().startsWith("java.")) {
-            if (value instanceof Collection<?> collection) {
-                return collection;
-            }
-            if (value instanceof Map<?, ?> map) {
-                return Stream.concat(map.keySet().stream(), map.values().stream())
-                        .toList();
-            }
+        if (isJdkCollection(value)) {
+            return value instanceof Map<?, ?> map
+                    ? Stream.concat(map.keySet().stream(), map.values().stream())
+                            .toList()
+                    : (Collection<?>) value;
         }
         List<@Nullable Object> parts = new ArrayList<>();
-        for (Field field : fields(value.getClass())) {
+        for (Field field : Fields.of(value.getClass())) {
             if (!field.getType().isPrimitive()) {
-                if (!field.trySetAccessible()) {
-                    return null;
-                }
-                parts.add(read(field, value));
+                parts.add(Fields.read(field, value));
             }
         }
         return parts;
     }
 
-    private static List<Field> fields(Class<?> type) {
-        return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-                .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
-                .filter(field -> !Modifier.isStatic(field.getModifiers()))
-                .toList();
-    }
-
-    static @Nullable Object read(Field field, @Nullable Object target) {
-        try {
-            field.setAccessible(true);
-            return field.get(target);
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
-        }
+    private static boolean isJdkCollection(Object value) {
+        return (value instanceof Collection || value instanceof Map)
+                && value.getClass().getName().startsWith("java.");
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.PerProcess;
 import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
+import dev.weft.values.Fields;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collections;
@@ -20,7 +21,7 @@ public final class Statics {
     /** The cause and the fix for a static field that can change. */
     public static String mutable(String field) {
         return "the static field " + field + " can change, and each process would have its own. Keep the value in a"
-                + " shared object, make it an immutable constant, or mark it @PerProcess.";
+                + " shared object, make it a constant (an array must be private, and only read), or mark it @PerProcess.";
     }
 
     /** Runs at the end of the class's initialiser, when its constants have their values. */
@@ -70,9 +71,10 @@ public final class Statics {
         return type.getSimpleName().endsWith("Logger") || type.getName().endsWith(".logging.Log");
     }
 
-    /** The weaver has checked that the class only reads its arrays. */
+    /** The weaver has checked that the class only reads its arrays, which is enough if they are private. */
     private static boolean isConstant(Field field) {
         return Modifier.isFinal(field.getModifiers())
-                && (field.getType().isArray() || Immutables.isImmutable(Immutables.read(field, null)));
+                && ((field.getType().isArray() && Modifier.isPrivate(field.getModifiers()))
+                        || Immutables.isImmutable(Fields.read(field, null)));
     }
 }

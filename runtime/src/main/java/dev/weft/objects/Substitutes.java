@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.model.ThreadId;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings({"WaitNotInLoop", "LockNotBeforeTry"}) // the application's code has the loops and the try blocks
 public final class Substitutes {
+    private static final int THREAD_NUMBER_BITS = 40;
+
     private Substitutes() {}
 
     // Monitors
@@ -123,6 +126,21 @@ public final class Substitutes {
     }
 
     // Identity
+
+    /** Inside an object, each call may run on another Java thread. Code that remembers an owner needs one number. */
+    public static long threadId(Thread thread) {
+        if (thread != Thread.currentThread() || ObjectSpace.frame() == null) {
+            return thread.threadId();
+        }
+        ThreadId id = threads().current();
+        return id.origin() << THREAD_NUMBER_BITS | id.number();
+    }
+
+    @SuppressWarnings("deprecation") // a subclass may override it
+    public static long getId(Thread thread) {
+        long id = thread.getId();
+        return id == thread.threadId() ? threadId(thread) : id;
+    }
 
     public static int identityHashCode(@Nullable Object value) {
         return Hooks.identityHash(value);

@@ -22,6 +22,9 @@ final class Traces {
         for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
             cause.setStackTrace(innermostFrame(cause).toArray(StackTraceElement[]::new));
         }
+        for (Throwable suppressed : thrown.getSuppressed()) {
+            suppressed.setStackTrace(innermostFrame(suppressed).toArray(StackTraceElement[]::new));
+        }
         List<StackTraceElement> trace = innermostFrame(thrown);
         if (trace.size() < MAX_ELEMENTS) {
             List<StackTraceElement> here = innermostFrame(new Throwable());

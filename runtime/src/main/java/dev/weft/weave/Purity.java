@@ -31,7 +31,7 @@ final class Purity {
     private static final Set<String> PURE_METHODS = Names.words("""
             System.nanoTime System.currentTimeMillis System.arraycopy System.identityHashCode System.lineSeparator
             Thread.sleep Thread.currentThread Thread.interrupted Thread.isInterrupted Thread.holdsLock Thread.yield
-            Thread.onSpinWait LockSupport.parkNanos""");
+            Thread.onSpinWait Thread.threadId Thread.getId LockSupport.parkNanos""");
 
     private static final Set<String> IMPURE_METHODS = Names.words("printStackTrace setDefault forName newInstance");
 

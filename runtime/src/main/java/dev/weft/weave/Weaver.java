@@ -30,6 +30,7 @@ final class Weaver {
     private static final MethodTypeDesc BLANK = MethodTypeDesc.of(ConstantDescs.CD_void, Names.IDENTITY);
     private static final MethodTypeDesc EQUALS = MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object);
     private static final MethodTypeDesc HASH_CODE = MethodTypeDesc.of(ConstantDescs.CD_int);
+    private static final MethodTypeDesc WRITE_REPLACE = MethodTypeDesc.of(ConstantDescs.CD_Object);
     private static final int ADDED = ClassFile.ACC_PUBLIC | ClassFile.ACC_SYNTHETIC;
 
     private final Hierarchy hierarchy;
@@ -77,6 +78,15 @@ final class Weaver {
         }
         if (owner.root) {
             addIdentity(owner, builder);
+        }
+        if (owner.shared
+                && owner.hierarchy.isSubtype(owner.info.name(), "java/io/Serializable")
+                && !declares(owner, "writeReplace", WRITE_REPLACE)) {
+            builder.withMethodBody(
+                    "writeReplace", WRITE_REPLACE, ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC, code -> {
+                        Names.hook(code.aload(0), "serialising");
+                        code.aload(0).areturn();
+                    });
         }
         if (owner.shared && !declares(owner, Names.INITIALISER, ConstantDescs.MTD_void)) {
             builder.withMethodBody(Names.INITIALISER, ConstantDescs.MTD_void, ClassFile.ACC_STATIC, code -> {

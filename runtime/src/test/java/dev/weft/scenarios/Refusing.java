@@ -62,6 +62,16 @@ public final class Refusing {
         private static final long serialVersionUID = 1;
     }
 
+    @Shared
+    static class StaticView {
+        static final List<String> NAMES = Arrays.asList("a");
+    }
+
+    @Shared
+    static class Stored implements java.io.Serializable {
+        private static final long serialVersionUID = 1;
+    }
+
     record Point(int x, int y) {}
 
     @Shared
@@ -79,6 +89,7 @@ public final class Refusing {
         List<Point> points = new ArrayList<>(CORNERS);
         List<StringBuilder> drafts = new ArrayList<>(List.of(new StringBuilder("d")));
         int[] counts = {1, 2};
+        java.util.Optional<Point> home = java.util.Optional.of(new Point(3, 4));
 
         @PerProcess
         static synchronized void count() {
@@ -111,6 +122,7 @@ public final class Refusing {
             refused(() -> Weft.get(StaticCounter.class, "k"), "StaticCounter", "count", "@PerProcess");
             refused(() -> Weft.get(StaticCache.class, "k"), "CACHE");
             refused(() -> Weft.get(StaticTable.class, "k"), "TABLE");
+            refused(() -> Weft.get(StaticView.class, "k"), "NAMES");
             refused(() -> Weft.get(Local.class, "k"), "thread-local USER");
             refused(() -> Weft.get(ClassLock.class, "k"), "static synchronized");
             refused(() -> Weft.get(NeedsArgument.class, "k"), "no-argument constructor");
@@ -125,6 +137,10 @@ public final class Refusing {
     }
 
     public static void refusesObjectsWithoutAKey() {
+        refused(
+                () -> new java.io.ObjectOutputStream(java.io.OutputStream.nullOutputStream())
+                        .writeObject(Weft.get(Stored.class, "k")),
+                "serialisation");
         refused(Fine::new, "Fine", "Weft.get");
         refused(Weft.get(Fine.class, "k")::copy, "clone");
     }
@@ -136,6 +152,7 @@ public final class Refusing {
             sum += point.x() + 10;
         }
         assertThat(sum).isEqualTo(14);
+        assertThat(fine.home).contains(new Point(3, 4));
         assertThat(fine.points).containsExactly(new Point(0, 0));
         assertThat(Weft.get(Fine.class, "other").pointsOf(fine)).hasSize(1);
     }

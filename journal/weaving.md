@@ -19,7 +19,7 @@ that cannot change it pass, and the rest get a read-only view or a refusal.
 
 **Missing classes.** Stack maps are computed anew, which needs the hierarchy of classes that a library only optionally
 depends on. We wove about 109,000 classes from 153 jars, each jar without its dependencies. Taking a missing class as an
-interface left 17 that linked plain but not woven. Taking it as a class left 3, each needing a class that was absent.
+interface left 18 that linked plain but not woven. Taking it as a class left 3, each needing a class that was absent.
 
 **The agent's libraries are renamed.** The first version shared Netty and SLF4J with the application and left them
 unwoven. The user's Netty would then replace ours, and in a Spring Boot jar our SLF4J would hide theirs. With renaming, a

@@ -3,10 +3,12 @@ package dev.weft.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.RefusedError;
 import dev.weft.Weft;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,6 +55,27 @@ class AppCodeTest {
                 .loader();
         assertThat(loader.loadClass("org.slf4j.Logger").getClassLoader()).isSameAs(loader);
         assertThat(loader.loadClass("dev.weft.Weft")).isSameAs(Weft.class);
+    }
+
+    @Test
+    void refusesAClassThatIsTooLargeToWeave() throws IOException {
+        Files.write(
+                dir.resolve("Large.class"),
+                ClassFile.of()
+                        .build(
+                                ClassDesc.of("Large"),
+                                type -> type.withMethodBody(
+                                        "run", ConstantDescs.MTD_void, ClassFile.ACC_STATIC, code -> {
+                                            for (int i = 0; i < 20_000; i++) {
+                                                code.invokestatic(
+                                                        ClassDesc.of("java.lang.System"), "gc", ConstantDescs.MTD_void);
+                                            }
+                                            code.return_();
+                                        })));
+        ClassLoader loader = AppCode.load(List.of(dir)).loader();
+        assertThatThrownBy(() -> Class.forName("Large", true, loader))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContainingAll("Large", "split it");
     }
 
     @Test

@@ -31,6 +31,9 @@ public final class ForgetfulThreads implements Threads {
     public static final AtomicBoolean DEAD = new AtomicBoolean();
     public static final AtomicBoolean UNSAVEABLE = new AtomicBoolean();
 
+    /** Makes the next request name a method that its class lacks. */
+    public static final AtomicBoolean OTHER_VERSION = new AtomicBoolean();
+
     private static final ThreadLocal<Frame> FRAME = new ThreadLocal<>();
 
     private final Map<Ref, Cell> cells = new ConcurrentHashMap<>();
@@ -63,6 +66,9 @@ public final class ForgetfulThreads implements Threads {
 
     @Override
     public byte[] call(Ref target, byte[] request) {
+        if (OTHER_VERSION.getAndSet(false)) {
+            request[0]++;
+        }
         return inFrame(target, null, frame -> application.invoke(frame, request));
     }
 

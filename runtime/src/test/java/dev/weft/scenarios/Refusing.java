@@ -7,6 +7,7 @@ import dev.weft.PerProcess;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.objects.ForgetfulThreads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -143,6 +144,11 @@ public final class Refusing {
                 "serialisation");
         refused(Fine::new, "Fine", "Weft.get");
         refused(Weft.get(Fine.class, "k")::copy, "clone");
+    }
+
+    public static void refusesAMethodThatTheOwnerLacks() {
+        ForgetfulThreads.OTHER_VERSION.set(true);
+        refused(Weft.get(Fine.class, "k")::sum, "Fine.sum()", "same version");
     }
 
     public static void readsAnotherObjectsFields() {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -26,7 +25,7 @@ class WeavingTest {
         private static final Comparator<String> BY_LENGTH = Comparator.comparingInt(String::length);
 
         private final ReentrantLock lock = new ReentrantLock();
-        private final Map<Desk, String> seen = new IdentityHashMap<>();
+        private final IdentityHashMap<Desk, String> seen = new IdentityHashMap<>();
         private final List<String> notes = new ArrayList<>();
         private final AtomicLong total = new AtomicLong();
 

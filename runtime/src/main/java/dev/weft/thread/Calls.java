@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Return;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -18,6 +19,11 @@ final class Calls {
 
     /** Outstanding calls, by callee. */
     private final Long2IntOpenHashMap outstanding = new Long2IntOpenHashMap();
+
+    /** A call that had to look for an owner before it left, and so has only part of its patience for that owner. */
+    private record Late(Strand strand, Strand.Outcall call, long sentNanos, long dueNanos) {}
+
+    private final List<Late> late = new ArrayList<>();
 
     /** Calls that have arrived and have not begun. */
     private int backlog;
@@ -69,6 +75,9 @@ final class Calls {
             call = new Strand.Outcall(target, strand.outcall, strand.footprint.size(), route.op == Op.ENTER);
             strand.outcall = call;
             count(target, 1);
+            if (route.delayMillis() > 0) {
+                late.add(new Late(strand, call, site.loop.nanoTime(), route.dueNanos()));
+            }
             site.ledger.gossip(target);
             site.send(
                     target,
@@ -221,8 +230,22 @@ final class Calls {
         return false;
     }
 
+    private boolean isSettled(Late entry) {
+        long now = site.loop.nanoTime();
+        long overdue = now - entry.dueNanos;
+        if (entry.call.reply != null || entry.strand.death != null || overdue > Limits.PATIENCE_NANOS) {
+            return true;
+        }
+        long silence = site.links.silenceNanos(entry.call.target);
+        if (overdue > 0 && silence > 0 && silence > now - entry.sentNanos - Limits.TICK_NANOS) {
+            site.fence.kill(entry.strand, site.nameOf(entry.call.target) + " does not answer a call delayed for 4 s");
+        }
+        return false;
+    }
+
     /** A caller's error does not wait for an eviction; only its locks do. */
     void tick() {
+        late.removeIf(this::isSettled);
         outstanding.values().removeIf((int count) -> count == 0);
         for (long callee : outstanding.keySet().toLongArray()) {
             if (site.links.silenceNanos(callee) > Limits.PATIENCE_NANOS) {

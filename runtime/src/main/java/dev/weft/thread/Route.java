@@ -104,6 +104,10 @@ final class Route {
         return site.loop.nanoTime() - sinceNanos;
     }
 
+    long dueNanos() {
+        return sinceNanos + Limits.PATIENCE_NANOS;
+    }
+
     int delayMillis() {
         return delayed ? (int) (delayNanos() / Limits.MILLI) : 0;
     }

@@ -84,8 +84,8 @@ public final class CheckCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "WHO",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
-            description = "Any of node, client, leader, follower. Default: all.")
-    Set<Victim> victims = EnumSet.allOf(Victim.class);
+            description = "Any of node, client, leader, follower; a repeat counts twice. Default: all, node twice.")
+    List<Victim> victims = List.of(Victim.NODE, Victim.NODE, Victim.CLIENT, Victim.LEADER, Victim.FOLLOWER);
 
     @Option(names = "--min-faults", paramLabel = "N", description = "Runs on until there have been this many.")
     int minFaults;

@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
 /** A check on a fresh cluster on this machine, with faults. Its data is removed afterwards; its logs stay. */
-record LocalCheck(Workload workload, int nodes, boolean root, Set<FaultKind> kinds, Set<Victim> victims) {
+record LocalCheck(Workload workload, int nodes, boolean root, Set<FaultKind> kinds, List<Victim> victims) {
     private static final Duration RAMP_UP = Duration.ofSeconds(4);
 
     /** Returns what cut it short, if anything did. The record is worth judging even then. */

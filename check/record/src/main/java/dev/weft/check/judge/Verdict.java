@@ -2,6 +2,7 @@ package dev.weft.check.judge;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,11 +18,14 @@ public final class Verdict {
     private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
     private final List<String> summary = new ArrayList<>();
 
+    private record Example(long micros, String text) {}
+
     private static final class Tally {
         long cases;
         long violations;
         long worstMicros = -1;
-        final List<String> examples = new ArrayList<>();
+        /** The slowest, or where nothing is timed the first. */
+        final List<Example> examples = new ArrayList<>();
     }
 
     /** The rules that were violated. */
@@ -56,12 +60,24 @@ public final class Verdict {
 
     void checkTime(Rule rule, long micros, long limit, Supplier<String> what) {
         tally(rule).worstMicros = Math.max(tally(rule).worstMicros, micros);
-        check(rule, micros <= limit, () -> millis(micros) + ": " + what.get());
+        tested(rule);
+        if (micros > limit) {
+            violated(rule, micros, () -> millis(micros) + ": " + what.get());
+        }
     }
 
     void violated(Rule rule, Supplier<String> how) {
-        if (tally(rule).violations++ < EXAMPLES) {
-            tally(rule).examples.add(how.get());
+        violated(rule, Long.MAX_VALUE, how);
+    }
+
+    private void violated(Rule rule, long micros, Supplier<String> how) {
+        List<Example> examples = tally(rule).examples;
+        tally(rule).violations++;
+        if (examples.size() < EXAMPLES || micros > examples.getLast().micros) {
+            examples.add(new Example(micros, how.get()));
+            examples.sort(Comparator.comparingLong(Example::micros).reversed());
+            examples.subList(Math.min(EXAMPLES, examples.size()), examples.size())
+                    .clear();
         }
     }
 
@@ -82,7 +98,7 @@ public final class Verdict {
             lines.add(String.format(Locale.ROOT, "%-8s %-7s %-50s %,11d cases", rule, state, rule.claim, tally.cases)
                     + (tally.violations > 0 ? ", " + tally.violations + " violations" : "")
                     + (tally.worstMicros >= 0 ? ", slowest " + rule.timed + " " + millis(tally.worstMicros) : ""));
-            tally.examples.forEach(example -> lines.add("    " + example));
+            tally.examples.forEach(example -> lines.add("    " + example.text));
         }
         return String.join("\n", lines);
     }

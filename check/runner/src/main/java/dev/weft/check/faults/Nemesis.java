@@ -46,14 +46,14 @@ public final class Nemesis {
     private record Card(FaultKind kind, Victim victim) {}
 
     public Nemesis(
-            Stage stage, Watch watch, Clock clock, Path folder, long seed, Set<FaultKind> kinds, Set<Victim> victims) {
+            Stage stage, Watch watch, Clock clock, Path folder, long seed, Set<FaultKind> kinds, List<Victim> victims) {
         this.stage = stage;
         this.watch = watch;
         this.clock = clock;
         logFile = folder.resolve(Fault.FILE);
         random = new Random(new SplittableRandom(seed).nextLong());
         for (FaultKind kind : new TreeSet<>(kinds)) {
-            new TreeSet<>(victims).stream().filter(kind::suits).forEach(victim -> cards.add(new Card(kind, victim)));
+            victims.stream().filter(kind::suits).forEach(victim -> cards.add(new Card(kind, victim)));
         }
         if (cards.isEmpty() && !kinds.isEmpty()) {
             throw new UserError("none of the faults " + kinds + " can hit " + victims + "; change --victims");

@@ -6,7 +6,10 @@ import dev.weft.Weft;
 import dev.weft.check.record.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.random.RandomGenerator;
@@ -19,6 +22,11 @@ final class Cancels {
     private static final int HEAD_LIMIT_MILLIS = 40_000;
     /** How long the target looks out for a second raise, at its head and again at its origin. */
     private static final int LINGER_MILLIS = 100;
+
+    private static final int WARM_UPS = 150;
+
+    /** A head has a relay to itself: a waiter that had to queue for the monitor would be late to see its interrupt. */
+    private static final Queue<String> IDLE_HEADS = new ConcurrentLinkedQueue<>();
 
     private final Session session;
     private final long op;
@@ -47,6 +55,15 @@ final class Cancels {
     private record Linger(Posture posture, Relay here) implements Errand<Report> {
         @Override
         public Report run(List<String> trail) {
+            if (posture == Posture.WAIT) {
+                synchronized (here) {
+                    return linger();
+                }
+            }
+            return linger();
+        }
+
+        private Report linger() {
             Moment arrived = Moment.now();
             boolean raised = switch (posture) {
                 case SLEEP -> raisedWithin(HEAD_LIMIT_MILLIS);
@@ -59,15 +76,13 @@ final class Cancels {
 
         private boolean raisedWhileWaiting() {
             long deadline = System.nanoTime() + HEAD_LIMIT_MILLIS * 1_000_000L;
-            synchronized (here) {
-                try {
-                    while (System.nanoTime() < deadline) {
-                        here.wait(HEAD_LIMIT_MILLIS);
-                    }
-                    return false;
-                } catch (InterruptedException e) {
-                    return true;
+            try {
+                while (System.nanoTime() < deadline) {
+                    here.wait(HEAD_LIMIT_MILLIS);
                 }
+                return false;
+            } catch (InterruptedException e) {
+                return true;
             }
         }
 
@@ -103,7 +118,7 @@ final class Cancels {
     /** Has every node load a head's classes. A head that is loading them has its status set, but is late to look. */
     static void warmUp(Session session) {
         List<Session.Helper> heads = new ArrayList<>();
-        for (int i = 0; i < Keys.RELAYS; i++) {
+        for (int i = 0; i < WARM_UPS; i++) {
             int number = i;
             heads.add(session.help(() -> {
                 Relay relay = session.keys.relay(number);
@@ -117,15 +132,20 @@ final class Cancels {
 
     static void run(Session session, RandomGenerator random) {
         Cancels cancel = new Cancels(session, random);
-        Event.Ended ended = session.attempt(cancel.op, () -> cancel.run(random));
+        String head = Objects.requireNonNullElseGet(IDLE_HEADS.poll(), () -> "head-" + cancel.op);
+        Event.Ended ended = session.attempt(cancel.op, () -> cancel.run(session.keys.relay(head), random));
+        if (ended.outcome() == Event.Outcome.RETURNED) {
+            IDLE_HEADS.add(head);
+        }
         session.record(session.after(cancel.interrupter, ended));
     }
 
-    private void run(RandomGenerator random) throws InterruptedException, ExecutionException {
-        List<Relay> relays = session.keys.someRelays(hops, random);
+    private void run(Relay last, RandomGenerator random) throws InterruptedException, ExecutionException {
+        List<Relay> relays = new ArrayList<>(session.keys.someRelays(hops - 1, random));
+        relays.add(last);
         List<Relay> sender = session.keys.someRelays(1, random);
         Callable<Report> chain = () -> {
-            Report head = new Linger(posture, relays.getLast()).via(relays, List.of());
+            Report head = new Linger(posture, last).via(relays, List.of());
             return new Report(head.raises + furtherRaises(), head.head, head.arrived, head.raised);
         };
         Report report;

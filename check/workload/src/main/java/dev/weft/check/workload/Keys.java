@@ -19,8 +19,8 @@ record Keys(long seed) {
         return Weft.get(Cell.class, key(number));
     }
 
-    Relay relay(int number) {
-        return Weft.get(Relay.class, key(number));
+    Relay relay(Object name) {
+        return Weft.get(Relay.class, key(name));
     }
 
     List<Relay> someRelays(int count, RandomGenerator random) {

@@ -20,11 +20,12 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A local cluster's files: its {@link ClusterConfig}, its {@link Roster}, the application in {@code app/}, and each
+ * A local cluster's files: its {@link ClusterConfig}, its {@link Roster}, the application in {@code weft-app/}, and each
  * process's {@code data/NAME/} and {@code logs/NAME.log}.
  */
 final class ClusterFolder {
     private static final int FORMAT = 1;
+    private static final String APP = "weft-app";
     private static final Gson GSON = new GsonBuilder().setPrettyPrinting().create();
 
     /** A JVM may hold only one lock on a file, whichever thread asks. */
@@ -120,14 +121,14 @@ final class ClusterFolder {
 
     /** Keeps a copy, so that a restarted node runs the same code as the others, whatever was rebuilt meanwhile. */
     void installApp(List<Path> jars) throws IOException {
-        Path draft = dir.resolve("app.new");
+        Path draft = dir.resolve(APP + ".new");
         Folders.delete(draft);
         Files.createDirectories(draft);
         for (int i = 0; i < jars.size(); i++) {
             Folders.copy(jars.get(i), draft.resolve(jar(i + 1).getFileName()));
         }
-        Folders.delete(dir.resolve("app"));
-        Files.move(draft, dir.resolve("app"));
+        Folders.delete(dir.resolve(APP));
+        Files.move(draft, dir.resolve(APP));
     }
 
     /** Replaces the configuration. If that is cut short, {@link #finishReplacingConfig} completes it. */
@@ -153,7 +154,7 @@ final class ClusterFolder {
     }
 
     private Path jar(int number) {
-        return dir.resolve("app").resolve("app-" + number + ".jar");
+        return dir.resolve(APP).resolve("app-" + number + ".jar");
     }
 
     private Path rosterFile() {

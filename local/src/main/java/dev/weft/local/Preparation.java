@@ -13,7 +13,9 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
 
     void run() throws IOException {
         folder.finishReplacingConfig();
-        folder.write((folder.isUsed() ? resume(folder.read()) : create())
+        // A folder whose making was cut short has a roster and nothing else.
+boolean made = folder.isUsed() && (ClusterConfig.exists(folder.dir()) || Files.exists(folder.dir().resolve("data")));
+folder.write((made ? resume(folder.read()) : create())
                 .grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
     }
 
@@ -21,10 +23,6 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
         if (ClusterConfig.exists(folder.dir())) {
             throw new UserError(folder.dir() + " holds a cluster that `weft cluster up` did not make; start its"
                     + " processes with `weft machine`, or choose another folder");
-        }
-        if (Files.exists(folder.dir().resolve("app"))
-                || Files.exists(folder.dir().resolve("data"))) {
-            throw new UserError(folder.dir() + " has an app or data folder that is not Weft's; choose another folder");
         }
         Roster roster = new Roster(spec.machines(), spec.app().size(), List.of())
                 .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports, spec.hosts());

@@ -14,9 +14,10 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
     void run() throws IOException {
         folder.finishReplacingConfig();
         // A folder whose making was cut short has a roster and nothing else.
-boolean made = folder.isUsed() && (ClusterConfig.exists(folder.dir()) || Files.exists(folder.dir().resolve("data")));
-folder.write((made ? resume(folder.read()) : create())
-                .grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
+        boolean made = folder.isUsed()
+                && (ClusterConfig.exists(folder.dir())
+                        || Files.exists(folder.dir().resolve("data")));
+        folder.write((made ? resume(folder.read()) : create()).grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
     }
 
     private Roster create() throws IOException {

@@ -30,6 +30,13 @@ Four idle nodes and three controllers as processes on 20 shared vCPUs, at a load
 | the leader killed or paused, and a node killed | | 0.95 to 1.16 s | 3 |
 | a thread condemned | | median 21 ms, p99 48 ms | 200 |
 
+Repeated after the changes to Ratis's settings, at a load average of 57 to 139: a killed node's shards were served again
+in 0.21 to 0.42 s, and a condemnation took a median of 81 ms. With the leader paused, one election took about 4 s and
+the barrier 4.9 s; why is not known. No healthy member was evicted in either series. None of this was measured on a quiet
+machine.
+
+In its first minute an idle controller took 8 to 10% of a core, a quarter of it compiling, about 210 MB and 36 to 47 threads.
+
 On the fake clock, with 4,000 members and 2,000 shards, a whole view was 272 KB and a proved crash was stable in 106 ms,
 of which 100 are the gap between epochs.
 

@@ -94,16 +94,12 @@ final class Drivers implements AutoCloseable {
         return new UserError(driver.name() + " stopped; its last words are above");
     }
 
-    /** Lets them leave the cluster, which spares a lasting one their eviction, but does not wait long for that. */
+    /** Lets them leave the cluster, but does not wait long for that. Their dispatchers end with them. */
     @Override
     public void close() {
-        end(drivers.stream().flatMap(driver -> driver.process().children()).toList());
-        end(drivers.stream().map(driver -> driver.process().toHandle()).toList());
-    }
-
-    private static void end(List<ProcessHandle> processes) {
-        processes.forEach(ProcessHandle::destroy);
-        for (ProcessHandle process : processes) {
+        drivers.forEach(driver -> driver.process().toHandle().destroy());
+        for (Running driver : drivers) {
+            Process process = driver.process();
             process.onExit().completeOnTimeout(process, 3, TimeUnit.SECONDS).join();
             process.destroyForcibly();
         }

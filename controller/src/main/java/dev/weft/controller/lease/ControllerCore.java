@@ -242,6 +242,8 @@ public final class ControllerCore {
     }
 
     private final class StateListener implements Seating.Listener {
+        private long stableEpoch;
+
         @Override
         public void applied(ClusterState state, Applied change) {
             ViewDelta delta = change.delta();
@@ -251,6 +253,10 @@ public final class ControllerCore {
                 for (Departure departure : delta.evicted()) {
                     watch.remove(departure.incarnation());
                     log.info("Epoch {}: {} (incarnation {})", delta.to(), departure, departure.incarnation());
+                }
+                if (delta.stableEpoch() > stableEpoch) {
+                    stableEpoch = delta.stableEpoch();
+                    log.info("Epoch {}: every member has fenced the dead up to epoch {}", delta.to(), stableEpoch);
                 }
                 grants.applied(state, delta);
             }

@@ -40,7 +40,7 @@ class CommandLineTest {
 
     @Test
     void aClusterKeepsEverythingThroughAKillAndThroughDownThenUp() throws Exception {
-        Path dir = folder.resolve("my cluster");
+        Path dir = folder.resolve("my cluster, the first");
         try {
             succeed("cluster", "up", "--dir", dir, "--nodes", 3, "--app", TestCluster.APP);
             assertThat(status(dir).get("ready").getAsBoolean()).isTrue();
@@ -56,6 +56,7 @@ class CommandLineTest {
             assertThat(count(dir, 0).awaitSuccess()).contains("sum=" + 2 * COUNTERS);
 
             succeed("cluster", "down", "--dir", dir);
+            assertThat(folder.toFile().list()).containsExactly(dir.getFileName().toString());
             assertThat(LocalCluster.open(dir).processes()).noneMatch(LocalProcess::alive);
             assertThat(fail("run", "--dir", dir, "--app", TestCluster.APP, Count.class.getName()))
                     .contains("weft cluster up");

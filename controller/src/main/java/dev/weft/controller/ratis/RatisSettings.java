@@ -1,6 +1,7 @@
 package dev.weft.controller.ratis;
 
 import dev.weft.config.Credentials;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +37,15 @@ final class RatisSettings {
     private RatisSettings() {}
 
     static RaftProperties properties(String host, Path folder) {
-        RaftProperties properties = new RaftProperties();
-        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+        // Ratis would keep the path as text, and split it at each comma.
+        RaftProperties properties = new RaftProperties() {
+            @Override
+            public List<File> getFiles(String name, List<File> defaultValue) {
+                return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                        ? List.of(folder.toAbsolutePath().toFile())
+                        : super.getFiles(name, defaultValue);
+            }
+        };
         GrpcConfigKeys.Server.setHost(properties, host);
         GrpcConfigKeys.Server.setPort(properties, 0);
 

@@ -19,9 +19,6 @@ public final class ReliableLinks implements Links {
     private static final Lane[] LANES = Lane.values();
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A later tick means that this process was not running, and could not have heard anything. */
-    private static final long LONGEST_STEP_NANOS = 2 * TICK_NANOS;
-
     private static final int LARGEST_KEPT_BYTES = 1 << 20;
 
     private final Network network;
@@ -217,7 +214,7 @@ public final class ReliableLinks implements Links {
     }
 
     private void tick() {
-        long step = Math.min(loop.nanoTime() - lastTick, LONGEST_STEP_NANOS);
+        long step = loop.nanoTime() - lastTick;
         for (int left = watched.size(); left > 0; left--) {
             Peer peer = watched.remove();
             if (peer.tick(step)) {

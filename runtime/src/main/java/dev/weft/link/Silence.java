@@ -23,7 +23,13 @@ final class Silence {
 
     private static final long COMPLAIN_NANOS = 2_000 * MILLI;
 
+    private static final long SURE_NANOS = 1_250 * MILLI;
+
+    /** A longer gap between ticks is a pause of this process. */
+    private static final long LONGEST_STEP_NANOS = 100 * MILLI;
+
     private long nanos;
+    private long pausedNanos;
     private boolean probing;
     private long lastProbe;
     private long lastComplaint;
@@ -32,6 +38,7 @@ final class Silence {
     private long connectionNanos;
 
     void reset() {
+        pausedNanos = 0;
         nanos = 0;
         probing = false;
         lastComplaint = 0;
@@ -42,15 +49,18 @@ final class Silence {
         connectionNanos = 0;
     }
 
-    void advance(long step) {
+    void advance(long elapsed) {
+        long step = Math.min(elapsed, LONGEST_STEP_NANOS);
+        pausedNanos += elapsed - step;
         nanos += step;
         if (probing) {
             connectionNanos += step;
         }
     }
 
+    /** Callers have waited through a pause too. It counts once the peer has had time to answer besides. */
     long probedNanos() {
-        return probing ? nanos : 0;
+        return !probing ? 0 : nanos < SURE_NANOS ? nanos : nanos + pausedNanos;
     }
 
     boolean takeProbe(boolean unacknowledged) {

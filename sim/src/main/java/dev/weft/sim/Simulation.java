@@ -13,7 +13,6 @@ import dev.weft.sim.check.TokensRise;
 import dev.weft.sim.check.UnreleasedWritesAreUndone;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.Shape;
-import dev.weft.sim.fault.Fault;
 import dev.weft.sim.fault.Faults;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Plan;
@@ -90,9 +89,27 @@ final class Simulation {
                 + cluster.machines.stream().map(machine -> machine.hosts).toList());
         cluster.start();
         settle();
+        if (timeline.violation() == null) {
+            strikeAndAudit();
+        }
+        return new Result(
+                seed,
+                timeline.violation(),
+                timeline.eventCount(),
+                timeline.now(),
+                weather.storms().size(),
+                workload.started(),
+                workload.succeeded());
+    }
+
+    private void strikeAndAudit() {
         workload.begin(cluster);
+        if (timeline.chance(0.7)) {
+            // Making an object waits for its saves, which would hide the races after it.
+            workload.audit();
+        }
         if (large) {
-            faults.plan(Fault.MACHINE, 2 * Timeline.SECOND, 15 * Timeline.SECOND);
+            faults.planMachineLoss(2 * Timeline.SECOND, 15 * Timeline.SECOND);
         } else {
             faults.planRandom();
         }
@@ -108,14 +125,6 @@ final class Simulation {
         if (timeline.violation() == null) {
             causality.afterAudit();
         }
-        return new Result(
-                seed,
-                timeline.violation(),
-                timeline.eventCount(),
-                timeline.now(),
-                weather.storms().size(),
-                workload.started(),
-                workload.succeeded());
     }
 
     private void settle() {
@@ -125,7 +134,7 @@ final class Simulation {
                 () -> "the cluster is not ready after 60 s: " + cluster.whyNotReady());
     }
 
-    /** Each taker has had its permit, so one that still waits has lost a notification (P8). */
+    /** Each taker is offered permits, so one that still waits has lost a notification (P8). */
     private void finishPlans() {
         if (!timeline.runUntil(workload::isIdle, DRAIN_LIMIT_NANOS) && timeline.violation() == null) {
             cluster.hosts.stream().map(Host::process).filter(Objects::nonNull).forEach(SimProcess::traceThreads);

@@ -12,6 +12,10 @@ public enum Fault {
     MACHINE(5),
     /** Every machine does. */
     POWER_CUT(2),
+    /** Several disks stall under a burst, and then every machine loses power: some shards keep what others lose. */
+    UNEVEN_POWER_CUT(4),
+    /** A node loses its links to some others under a burst, and then dies with records that only it has. */
+    CUT_THEN_KILL(6),
     /** One process is cut off from all others. */
     ISOLATE(4),
     /** The machines are split in two. */

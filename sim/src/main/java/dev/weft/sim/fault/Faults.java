@@ -1,5 +1,6 @@
 package dev.weft.sim.fault;
 
+import dev.weft.membership.View;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
@@ -58,17 +59,36 @@ public final class Faults {
         long at = timeline.between(0, 2 * Timeline.SECOND);
         backUpDisks();
         for (int left = timeline.random.nextInt(3, 7); left > 0; left--) {
-            plan(Fault.draw(timeline), at, duration());
+            Fault fault = Fault.draw(timeline);
+            long nanos = duration();
+            plan(fault, at, nanos, () -> choose(fault, nanos));
             at += timeline.between(0, timeline.any(List.of(20L, 500L, 3_500L, 3_500L, 9_000L)) * Timeline.MILLI);
         }
     }
 
+    /** Plans the loss of the machine that serves a hot object. */
+    public void planMachineLoss(long delayNanos, long nanos) {
+        View view = Objects.requireNonNull(cluster.clients.getFirst().stack())
+                .membership
+                .view();
+        long primary =
+                view.shards().primary(workload.hotObject().shard(view.shards().count()));
+        String name = Objects.requireNonNull(view.member(primary)).machine();
+        plan(
+                Fault.MACHINE,
+                delayNanos,
+                nanos,
+                () -> powerCut(cluster.machines.stream()
+                        .filter(machine -> machine.name.equals(name))
+                        .toList()));
+    }
+
     /** The fault lands in a burst of plans. */
-    public void plan(Fault fault, long delayNanos, long nanos) {
+    private void plan(Fault fault, long delayNanos, long nanos, Supplier<Strike> choice) {
         pending++;
         timeline.after(delayNanos, () -> {
             workload.burst(BURST_NANOS);
-            timeline.after(timeline.between(BURST_NANOS / 4, BURST_NANOS * 2), () -> strike(fault, nanos));
+            timeline.after(timeline.between(BURST_NANOS / 4, BURST_NANOS * 2), () -> strike(fault, nanos, choice));
         });
     }
 
@@ -89,7 +109,7 @@ public final class Faults {
         return millis * Timeline.MILLI;
     }
 
-    private void strike(Fault fault, long nanos) {
+    private void strike(Fault fault, long nanos, Supplier<Strike> choice) {
         if (weather.isSettled()) {
             nodeDiskLost = false;
             controllerDiskLost = false;
@@ -97,7 +117,7 @@ public final class Faults {
         if (timeline.chance(0.3)) {
             backUpDisks();
         }
-        Strike strike = choose(fault, nanos);
+        Strike strike = choice.get();
         timeline.trace(() -> "FAULT " + fault + " " + strike.hosts + " for " + nanos / Timeline.MILLI + " ms");
         Runnable ended = weather.begin(fault, strike.hosts, strike.mild);
         Runnable heal = strike.start.get();
@@ -119,6 +139,11 @@ public final class Faults {
             case MACHINE -> powerCut(List.of(host.machine));
             case POWER_CUT -> powerCut(cluster.machines);
             case ISOLATE -> cut(List.of(host), (from, to) -> from != to && (from == host || to == host));
+            case UNEVEN_POWER_CUT -> after(this::stallSomeDisks, powerCut(cluster.machines));
+            case CUT_THEN_KILL ->
+                after(
+                        () -> cutFromSomeNodes(node),
+                        new Strike(cluster.nodes, false, () -> kill(List.of(node), () -> {})));
             case SPLIT -> split();
             case ONE_WAY ->
                 cut(
@@ -140,6 +165,38 @@ public final class Faults {
             case CONTROLLER_DISK -> controllerDisk(anyController());
             case DRAIN -> new Strike(List.of(), true, () -> operator.drain(node));
         };
+    }
+
+    /** The prelude lasts for one more burst, and ends with the strike. */
+    private Strike after(Supplier<Runnable> prelude, Strike strike) {
+        return new Strike(strike.hosts, false, () -> {
+            Runnable endPrelude = prelude.get();
+            workload.burst(BURST_NANOS);
+            long delay = timeline.between(BURST_NANOS, 5 * BURST_NANOS);
+            List<Runnable> heal = new ArrayList<>();
+            timeline.after(delay, () -> {
+                timeline.trace(() -> "FAULT, the second half");
+                heal.add(strike.start.get());
+                endPrelude.run();
+            });
+            return () -> timeline.after(delay, () -> heal.getFirst().run());
+        });
+    }
+
+    private Runnable stallSomeDisks() {
+        List<Runnable> ends = cluster.nodes.stream()
+                .filter(_ -> timeline.chance(0.6))
+                .map(node -> node.drive().stall())
+                .toList();
+        return () -> ends.forEach(Runnable::run);
+    }
+
+    private Runnable cutFromSomeNodes(MemberHost node) {
+        List<MemberHost> others = cluster.nodes.stream()
+                .filter(other -> other != node && timeline.chance(0.6))
+                .toList();
+        Runnable heal = cluster.wires.cut((from, to) -> from == node && others.contains(to));
+        return () -> timeline.after(Timeline.SECOND, heal);
     }
 
     private Host anyHost() {

@@ -80,10 +80,7 @@ final class Interpreter {
                 observer.read(step, place, workload.writes.get(state().unguarded));
             }
             case TAKE -> take(step);
-            case GIVE -> {
-                write(step, 1);
-                threads.signal(ref(step), timeline.chance(0.3));
-            }
+            case GIVE -> give(step);
             case ROOT -> throw new IllegalStateException("a root inside a plan");
         }
     }
@@ -132,7 +129,7 @@ final class Interpreter {
     /** Others get to run between the read and the write, and the process may be paused there. */
     private void write(Step step, int permits) {
         Write old = read(step);
-        if (step.nanos > 0) {
+        if (step.kind == Step.Kind.WRITE && step.nanos > 0) {
             park(step.nanos, false);
             observer.running(step, place);
         }
@@ -151,6 +148,15 @@ final class Interpreter {
         Objects.requireNonNull(step.parent).writes.add(write);
         Objects.requireNonNull(frame).written |= Body.UNGUARDED;
         state().unguarded = write.id;
+    }
+
+    /** A permit that is there already has had its notification, so one that is lost leaves its waiters for ever. */
+    private void give(Step step) {
+        read(step);
+        if (state().permits == 0) {
+            write(step, 1);
+            threads.signal(ref(step), timeline.chance(0.2));
+        }
     }
 
     private void take(Step step) {

@@ -31,9 +31,6 @@ public final class Plan {
 
     Threads.@Nullable Outcome outcome;
 
-    /** Runs if it fails, or its origin dies. */
-    Runnable onFailure = () -> {};
-
     Plan(int id, boolean ordinary) {
         this.id = id;
         this.ordinary = ordinary;

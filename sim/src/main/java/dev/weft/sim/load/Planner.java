@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
  * never deadlock. Facilities are few and held briefly, so that threads often see each other's unsaved writes.
  */
 final class Planner {
-    private static final int SHIPMENTS = 24;
+    static final int SHIPMENTS = 24;
     private static final int FACILITIES = 6;
-    private static final int GATES = 3;
+    private static final int GATES = 2;
     private static final int FIRST_GATE = SHIPMENTS + FACILITIES;
     static final int OBJECTS = FIRST_GATE + GATES;
 
@@ -60,6 +60,9 @@ final class Planner {
             call.add(Kind.WRITE, gate);
         }
         call.add(Kind.TAKE, gate).nanos = timeline.chance(0.2) ? 700 * Timeline.MILLI : 0;
+        if (timeline.chance(0.3)) {
+            call.add(Kind.COMPUTE, -1).nanos = timeline.between(0, 500 * Timeline.MILLI);
+        }
         chain(head, SHIPMENTS, 1);
     }
 

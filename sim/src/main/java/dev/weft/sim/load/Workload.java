@@ -2,6 +2,7 @@ package dev.weft.sim.load;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Stack;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts plans on nodes and clients, and keeps track of them and of every write. */
 public final class Workload {
-    private static final long RETRY_NANOS = 500 * Timeline.MILLI;
+    private static final long GIVE_AGAIN_NANOS = 1_500 * Timeline.MILLI;
 
     private static final Loop.Gate OPEN = new Loop.Gate() {
         @Override
@@ -87,8 +88,8 @@ public final class Workload {
         }
     }
 
-    public List<Write> writes() {
-        return writes;
+    public Ref hotObject() {
+        return Planner.ref(Planner.SHIPMENTS);
     }
 
     public int started() {
@@ -105,7 +106,6 @@ public final class Workload {
             if (!Objects.requireNonNull(plan.origin).stack().process.isAlive()) {
                 live.remove(plan);
                 ending.remove(plan);
-                plan.onFailure.run();
             }
         }
         return live;
@@ -151,7 +151,7 @@ public final class Workload {
             int gate = planner.anyGate();
             planner.taker(plan, gate);
             life = timeline.between(Timeline.MILLI, 2 * Timeline.SECOND);
-            later(life, () -> give(gate));
+            later(life, () -> give(gate, plan));
         }
         launch(plan);
         if (timeline.chance(0.35)) {
@@ -164,12 +164,14 @@ public final class Workload {
         }
     }
 
-    /** Each taker gets one permit that is known to be saved, so none should wait for ever. */
-    private void give(int gate) {
-        Plan plan = blank();
-        planner.giver(plan, gate);
-        plan.onFailure = () -> later(RETRY_NANOS, () -> give(gate));
-        launch(plan);
+    /** Offers the taker a permit until it is over. */
+    private void give(int gate, Plan taker) {
+        if (live().contains(taker)) {
+            Plan plan = blank();
+            planner.giver(plan, gate);
+            launch(plan);
+            timeline.after(GIVE_AGAIN_NANOS, () -> give(gate, taker));
+        }
     }
 
     private void later(long delayNanos, Runnable action) {
@@ -189,7 +191,6 @@ public final class Workload {
     private void launch(Plan plan) {
         Stack stack = timeline.any(origins).stack();
         if (stack == null || !stack.process.isRunning()) {
-            plan.onFailure.run();
             return;
         }
         plan.origin = new Place(stack, stack.membership.self());
@@ -248,9 +249,7 @@ public final class Workload {
         if (failure == null) {
             succeeded++;
             observers.exposed(plan);
-        } else if (failure instanceof ThreadFailedError) {
-            plan.onFailure.run();
-        } else {
+        } else if (!(failure instanceof ThreadFailedError)) {
             timeline.crashed(failure);
         }
         observers.ended(plan, failure);

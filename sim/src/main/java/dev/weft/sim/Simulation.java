@@ -6,6 +6,7 @@ import dev.weft.sim.check.FailuresAreReportedInTime;
 import dev.weft.sim.check.InterruptsArePrompt;
 import dev.weft.sim.check.InterruptsRaisedOnce;
 import dev.weft.sim.check.MutualExclusion;
+import dev.weft.sim.check.NoWaitIsLost;
 import dev.weft.sim.check.ReentryNeverBlocks;
 import dev.weft.sim.check.SavedWritesSurvive;
 import dev.weft.sim.check.SurvivorsHaveTheirCauses;
@@ -61,6 +62,7 @@ final class Simulation {
                         new InterruptsArePrompt(timeline, weather),
                         new SavedWritesSurvive(timeline),
                         new UnreleasedWritesAreUndone(timeline),
+                        new NoWaitIsLost(timeline, weather),
                         new TokensRise(timeline),
                         new FailuresAreReportedInTime(timeline, weather),
                         new CalmHarmsNobody(cluster, weather),

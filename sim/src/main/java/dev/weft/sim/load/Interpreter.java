@@ -79,7 +79,14 @@ final class Interpreter {
                 read(step);
                 observer.read(step, place, workload.writes.get(state().unguarded));
             }
-            case TAKE -> take(step);
+            case TAKE -> {
+                observer.began(step, place);
+                try {
+                    take(step);
+                } finally {
+                    observer.finished(step, place);
+                }
+            }
             case GIVE -> give(step);
             case ROOT -> throw new IllegalStateException("a root inside a plan");
         }
@@ -156,6 +163,8 @@ final class Interpreter {
         if (state().permits == 0) {
             write(step, 1);
             threads.signal(ref(step), timeline.chance(0.2));
+        } else {
+            observer.sparePermit(step);
         }
     }
 

@@ -27,6 +27,9 @@ public interface Observer {
 
     default void read(Step step, Place place, Write value) {}
 
+    /** The step has found a permit that nobody has taken. */
+    default void sparePermit(Step step) {}
+
     /** The outside has learnt of all that the plan has seen. */
     default void exposed(Plan plan) {}
 

@@ -65,6 +65,12 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void sparePermit(Step step) {
+        timeline.trace(() -> step + " finds a spare permit");
+        all.forEach(observer -> observer.sparePermit(step));
+    }
+
+    @Override
     public void exposed(Plan plan) {
         timeline.trace(() -> plan + " is seen from outside");
         all.forEach(observer -> observer.exposed(plan));

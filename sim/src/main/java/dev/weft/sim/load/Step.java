@@ -29,7 +29,7 @@ public final class Step {
         READ,
         /** Waits until the object has a permit, and takes it. */
         TAKE,
-        /** Adds a permit, and notifies. */
+        /** Adds a permit if there is none, and notifies. */
         GIVE
     }
 

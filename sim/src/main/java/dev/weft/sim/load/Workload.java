@@ -40,12 +40,17 @@ public final class Workload {
 
     private List<MemberHost> origins = List.of();
     private boolean flowing;
+
+    /** New takers bring new notifications, which would make up for a lost one. So only some runs have them all along. */
+    private final boolean steadyTakers;
+
     private int due;
     private int succeeded;
 
     public Workload(Timeline timeline) {
         this.timeline = timeline;
         this.observers = new Observers(timeline);
+        this.steadyTakers = timeline.chance(0.5);
         this.planner = new Planner(timeline);
         for (int field = 0; field < 2 * Planner.OBJECTS; field++) {
             writes.add(new Write(field, field, null, null));
@@ -76,6 +81,15 @@ public final class Workload {
     public void burst(long nanos) {
         for (int i = timeline.random.nextInt(4, 16); i > 0; i--) {
             later(timeline.between(0, nanos), () -> newPlan(0.85));
+        }
+        if (timeline.chance(0.3)) {
+            int gate = planner.anyGate();
+            for (int i = 0; i < 3; i++) {
+                Plan taker = blank();
+                planner.taker(taker, gate);
+                launch(taker);
+                later(i == 0 ? nanos / 2 : GIVE_AGAIN_NANOS, () -> give(gate, taker));
+            }
         }
     }
 
@@ -144,7 +158,7 @@ public final class Workload {
         long life = 10 * Timeline.MILLI;
         if (timeline.chance(brisk)) {
             planner.brisk(plan);
-        } else if (timeline.chance(0.5)) {
+        } else if (!steadyTakers || timeline.chance(0.5)) {
             planner.slow(plan);
             life = Timeline.SECOND;
         } else {

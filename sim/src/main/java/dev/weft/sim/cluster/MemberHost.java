@@ -4,6 +4,7 @@ import dev.weft.sim.world.Drive;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
 import dev.weft.sim.world.SimProcess;
+import dev.weft.sim.world.Timeline;
 import dev.weft.store.LogStore;
 import dev.weft.store.Store;
 import dev.weft.thread.Application;
@@ -38,6 +39,24 @@ public final class MemberHost extends Host {
 
     public Drive drive() {
         return Objects.requireNonNull(drive);
+    }
+
+    /** Leaves the cluster as {@link dev.weft.member.Member#close} does, then exits and is started again. */
+    public void stop(long restartNanos) {
+        Stack leaving = stack;
+        if (leaving != null) {
+            leaving.process.execute(() -> {
+                leaving.membership.leave(
+                        !leaving.threads.isIdle(),
+                        () -> timeline.after(Timeline.MILLI, () -> {
+                            if (stack == leaving) {
+                                kill();
+                                timeline.after(restartNanos, this::start);
+                            }
+                        }));
+                leaving.threads.close();
+            });
+        }
     }
 
     @Override

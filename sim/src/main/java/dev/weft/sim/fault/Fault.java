@@ -7,6 +7,8 @@ import java.util.Collections;
 /** The kinds of fault, with how often each is drawn. */
 public enum Fault {
     KILL(10),
+    /** A member leaves cleanly, as on SIGTERM, with threads inside it. */
+    STOP(3),
     PAUSE(10),
     /** A machine loses power. */
     MACHINE(5),

@@ -144,6 +144,7 @@ public final class Faults {
                 after(
                         () -> cutFromSomeNodes(node),
                         new Strike(cluster.nodes, false, () -> kill(List.of(node), () -> {})));
+            case STOP -> stop(timeline.any(cluster.members), nanos);
             case SPLIT -> split();
             case ONE_WAY ->
                 cut(
@@ -213,6 +214,13 @@ public final class Faults {
         hosts.forEach(Host::kill);
         meanwhile.run();
         return () -> hosts.forEach(Host::start);
+    }
+
+    private static Strike stop(MemberHost member, long nanos) {
+        return new Strike(List.of(member), false, () -> {
+            member.stop(nanos);
+            return () -> {};
+        });
     }
 
     private static Runnable pause(Host host) {

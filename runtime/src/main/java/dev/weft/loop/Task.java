@@ -10,21 +10,24 @@ import org.jspecify.annotations.Nullable;
  * A virtual thread as the scheduler sees it.
  *
  * <pre>
- * OFF       -> MOUNTED     a carrier took it from a queue
+ * OFF       -> QUEUED      it was started or woken
+ * QUEUED    -> MOUNTED     a carrier took it from a queue
  * MOUNTED   -> OFF         it parked or ended
  * MOUNTED   -> AGAIN       it yielded, or was woken before its carrier had let go
- * AGAIN     -> OFF         its carrier put it in the ready queue
- * AGAIN     -> PREEMPTED   its carrier put it in the pre-empted queue
- * PREEMPTED -> OFF         a helper or a hurry claimed it
+ * AGAIN     -> QUEUED      its carrier let go
+ * QUEUED    -> PREEMPTED   that carrier put it in the pre-empted queue
+ * PREEMPTED -> QUEUED      a helper or a hurry claimed it
  * </pre>
  *
- * Only the carrier requeues a thread that is still mounted, so the calls to its gate never overlap.
+ * Only the carrier requeues a thread that is still mounted, and a queued one is not queued again, so the calls to
+ * its gate never overlap. The JDK does submit a queued thread again, after anyone has taken its stack trace.
  */
 final class Task implements Executor {
     private static final int OFF = 0;
     private static final int MOUNTED = 1;
     private static final int AGAIN = 2;
     private static final int PREEMPTED = 3;
+    private static final int QUEUED = 4;
     private static final VarHandle STATE;
 
     static {
@@ -60,17 +63,26 @@ final class Task implements Executor {
         if (continuation == null) {
             continuation = runnable;
         }
-        if (state != MOUNTED || !STATE.compareAndSet(this, MOUNTED, AGAIN)) {
-            scheduler.submit(this);
+        for (int seen = state; seen == OFF || seen == MOUNTED; seen = state) {
+            if (STATE.compareAndSet(this, seen, seen == OFF ? QUEUED : AGAIN)) {
+                if (seen == OFF) {
+                    scheduler.submit(this);
+                }
+                return;
+            }
         }
     }
 
     /** Runs the thread until it lets go. True if it can run again already, and the caller must queue it. */
     boolean run() {
-        STATE.setRelease(this, MOUNTED);
+        state = MOUNTED;
         Objects.requireNonNull(continuation).run();
         gate.unmounted();
-        return (int) STATE.getAndSet(this, OFF) == AGAIN;
+        if (STATE.compareAndSet(this, MOUNTED, OFF)) {
+            return false;
+        }
+        state = QUEUED;
+        return true;
     }
 
     void markPreempted() {
@@ -79,6 +91,6 @@ final class Task implements Executor {
 
     /** True for exactly one caller after each {@link #markPreempted}. */
     boolean claim() {
-        return STATE.compareAndSet(this, PREEMPTED, OFF);
+        return STATE.compareAndSet(this, PREEMPTED, QUEUED);
     }
 }

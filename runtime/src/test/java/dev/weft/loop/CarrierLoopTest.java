@@ -59,6 +59,35 @@ class CarrierLoopTest {
         assertThat(ran).hasSize(10_000).isSorted().allMatch(number -> number % 2 == 0);
     }
 
+    /** The JDK submits a runnable thread again after each look at its stack. */
+    @Test
+    void takingAQueuedThreadsStackTraceDoesNotQueueItTwice() throws Exception {
+        AtomicInteger mounts = new AtomicInteger();
+        Thread thread = loop.newThread(Thread::yield, new Loop.Gate() {
+            @Override
+            public boolean tryMount() {
+                if (stop || mounts.get() == 0) {
+                    mounts.incrementAndGet();
+                    return true;
+                }
+                return false;
+            }
+
+            @Override
+            public void unmounted() {}
+        });
+        thread.start();
+        for (int looks = 0; looks < 100; ) {
+            looks += thread.getStackTrace().length > 0 ? 1 : 0;
+            Thread.sleep(1);
+        }
+        stop = true;
+        thread.join();
+        start(() -> {}).join();
+
+        assertThat(mounts).hasValue(2);
+    }
+
     @Test
     void batchEndTasksRunAfterTheThreadThatAskedAndMayAskAgain() throws Exception {
         List<String> order = Collections.synchronizedList(new ArrayList<>());

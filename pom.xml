@@ -21,6 +21,7 @@
     <module>controller</module>
     <module>agent</module>
     <module>local</module>
+    <module>console</module>
     <module>check/record</module>
     <module>check/workload</module>
     <module>check/runner</module>

@@ -18,7 +18,22 @@ import picocli.CommandLine.Parameters;
         description = "Starts, shows and stops a whole cluster on this machine.",
         synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommand {
-    private record Status(boolean ready, @Nullable String whyNotReady, List<Entry> processes) {}
+    private record Status(
+            boolean ready,
+            @Nullable String whyNotReady,
+            List<Entry> processes,
+            @Nullable Web console) {}
+
+    private record Web(String name, long pid, boolean alive, String url, String log) {
+        static Web of(LocalProcess console) {
+            return new Web(
+                    console.name(),
+                    console.pid(),
+                    console.alive(),
+                    "http://" + console.address() + "/",
+                    console.log().toString());
+        }
+    }
 
     private record Entry(
             String name,
@@ -48,6 +63,8 @@ final class ClusterCommand {
         Console.say("starting " + nodes + " nodes and their controllers");
         LocalCluster cluster = LocalCluster.up(dir.path, spec, Lifetime.DETACHED, Console::say);
         System.out.println("The cluster in " + cluster.dir() + " is ready, with " + nodes + " nodes.");
+        System.out.println("Its console is at " + Web.of(cluster.startConsole()).url() + " and takes the token in "
+                + cluster.dir().resolve("http.token") + ".");
     }
 
     @Command(name = "status", description = "Lists the processes, and says whether the cluster is ready.")
@@ -65,8 +82,9 @@ final class ClusterCommand {
                         process.machine(),
                         process.log().toString()))
                 .toList();
+        Optional<Web> console = cluster.console().map(Web::of);
         if (json) {
-            Console.printJson(new Status(whyNot.isEmpty(), whyNot.orElse(null), entries));
+            Console.printJson(new Status(whyNot.isEmpty(), whyNot.orElse(null), entries, console.orElse(null)));
             return;
         }
         List<List<Object>> rows = new ArrayList<>();
@@ -76,6 +94,7 @@ final class ClusterCommand {
             rows.add(List.of(entry.name(), entry.machine(), entry.address(), entry.pid(), state));
         }
         Console.printTable(rows);
+        console.ifPresent(web -> System.out.println(web.name() + (web.alive() ? " serves " + web.url() : " is dead")));
         System.out.println(whyNot.map(why -> "Not ready: " + why).orElse("Ready."));
     }
 

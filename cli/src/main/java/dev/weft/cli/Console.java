@@ -22,7 +22,12 @@ final class Console {
                 .toJson(value));
     }
 
-    /** The first row is the heading. Control characters in a cell are shown as question marks. */
+    /** Shows control characters as question marks. */
+    static String plain(String text) {
+        return text.replaceAll("\\p{Cc}", "?");
+    }
+
+    /** The first row is the heading. Cells are shown {@link #plain}. */
     static void printTable(List<List<Object>> rows) {
         int[] widths = new int[rows.getFirst().size()];
         for (List<Object> row : rows) {
@@ -33,7 +38,7 @@ final class Console {
                     .mapToObj(i -> row.get(i)
                             + " ".repeat(widths[i] - row.get(i).toString().length()))
                     .collect(Collectors.joining("  "))
-                    .replaceAll("\\p{Cntrl}", "?")
+                    .transform(Console::plain)
                     .stripTrailing());
         }
     }

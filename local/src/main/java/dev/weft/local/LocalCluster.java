@@ -53,6 +53,10 @@ public final class LocalCluster implements AutoCloseable {
         // Refuses a missing or broken jar before anything is written.
         UserError.ifRefused(() -> AppCode.load(spec.app()));
         LocalCluster cluster = new LocalCluster(dir, lifetime, spec.jvmOptions(), spec.launchHook(), progress);
+        if (cluster.folder.isUsed() && cluster.processes().stream().noneMatch(LocalProcess::alive)) {
+            // A console that has outlived the rest would keep the old code and keys.
+            end(cluster.console().stream().toList(), LocalProcess::kill);
+        }
         cluster.folder.locked(() -> {
             new Preparation(cluster.folder, cluster.ports, spec).run();
             return cluster;
@@ -87,6 +91,29 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The controllers, then the nodes. */
     public List<LocalProcess> processes() {
+        return everyProcess().stream()
+                .filter(process -> process.role() != Role.CONSOLE)
+                .toList();
+    }
+
+    /** Empty if it has never been started. */
+    public Optional<LocalProcess> console() {
+        return everyProcess().stream()
+                .filter(process -> process.role() == Role.CONSOLE)
+                .findAny();
+    }
+
+    /** Starts the web page and HTTP API, unless they run. They stop with the cluster. */
+    public LocalProcess startConsole() throws InterruptedException {
+        folder.locked(() -> {
+            folder.write(folder.read().grownTo(Role.CONSOLE, 1, ports, _ -> Ports.HOST));
+            return this;
+        });
+        startAll(List.of(console().orElseThrow()), false);
+        return console().orElseThrow();
+    }
+
+    private List<LocalProcess> everyProcess() {
         Roster roster = folder.read();
         return roster.entries().stream()
                 .map(entry -> folder.describe(roster, entry))
@@ -170,14 +197,14 @@ public final class LocalCluster implements AutoCloseable {
      * nodes that left one by one would have their shards moved for nothing.
      */
     public void down() throws InterruptedException {
-        end(processes(), LocalProcess::kill);
+        end(everyProcess(), LocalProcess::kill);
         ports.close();
     }
 
     /** As {@link #down}, and also on an interrupted thread. */
     @Override
     public void close() {
-        killUninterruptibly(processes());
+        killUninterruptibly(everyProcess());
         ports.close();
     }
 
@@ -245,9 +272,12 @@ public final class LocalCluster implements AutoCloseable {
         if (process.role() == Role.NODE) {
             options.addFirst(Server.heapOption(roster.withRole(Role.NODE).size()));
         }
-        List<String> args = process.role() == Role.NODE
-                ? Server.nodeArgs(dir(), process.name(), process.machine(), process.address(), process.dataDir(), app)
-                : Server.controllerArgs(dir(), process.machine(), process.address(), process.dataDir());
+        List<String> args = switch (process.role()) {
+            case NODE ->
+                Server.nodeArgs(dir(), process.name(), process.machine(), process.address(), process.dataDir(), app);
+            case CONSOLE -> Server.consoleArgs(dir(), process.address(), app);
+            default -> Server.controllerArgs(dir(), process.machine(), process.address(), process.dataDir());
+        };
         ProcessBuilder command = weft.command(process.role(), options, args)
                 .directory(dir().toFile())
                 .redirectInput(new File("/dev/null"))

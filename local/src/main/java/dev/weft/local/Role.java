@@ -7,6 +7,7 @@ public enum Role {
     CONTROLLER,
     NODE,
     CLIENT,
+    CONSOLE,
     TOOL;
 
     @Override

@@ -49,6 +49,13 @@ public final class Server {
         return args;
     }
 
+    /** The arguments of {@code weft console}. */
+    static List<String> consoleArgs(Path dir, Address listen, List<Path> app) {
+        List<String> args = new ArrayList<>(List.of("console", "--dir=" + dir, "--listen=" + listen));
+        args.addAll(Installation.appOptions(app));
+        return args;
+    }
+
     /** The arguments of {@code weft controller}. */
     public static List<String> controllerArgs(Path dir, String machine, Address listen, Path dataDir) {
         return List.of("controller", "--dir=" + dir, "--machine=" + machine, "--listen=" + listen, "--data=" + dataDir);

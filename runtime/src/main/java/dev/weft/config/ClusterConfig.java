@@ -51,6 +51,11 @@ public record ClusterConfig(UUID id, List<Address> controllers, int nodes, int s
         return ConfigFiles.load(dir);
     }
 
+    /** The bearer token of the HTTP API, which {@link #save} made. Throws as {@link #load} does. */
+    public static String loadHttpToken(Path dir) {
+        return ConfigFiles.loadToken(dir);
+    }
+
     /** Creates the folder if need be. Throws {@link ConfigException} rather than replace a cluster's files. */
     public void save(Path dir) {
         ConfigFiles.save(this, dir);

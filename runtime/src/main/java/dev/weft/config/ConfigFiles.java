@@ -35,6 +35,7 @@ final class ConfigFiles {
     private static final String AUTHORITY = "authority.pem";
     private static final String CERTIFICATE = "member.pem";
     private static final String KEY = "member.key";
+    private static final String TOKEN = "http.token";
     private static final String RECOPY = "; copy it again from the folder where the cluster was made";
 
     private ConfigFiles() {}
@@ -65,6 +66,7 @@ final class ConfigFiles {
             write(dir, AUTHORITY, credentials.authorityPem());
             write(dir, CERTIFICATE, credentials.certificatePem());
             write(dir, KEY, credentials.keyPem());
+            write(dir, TOKEN, Issuer.randomHex());
             write(dir, SETTINGS, settings);
         } catch (IOException e) {
             throw new ConfigException("cannot write to " + dir + " (" + e + "); choose a folder that you may write", e);
@@ -109,6 +111,18 @@ final class ConfigFiles {
                 .toList();
         return new ClusterConfig(
                 UUID.fromString(id), addresses, Integer.parseInt(nodes), Integer.parseInt(shards), credentials);
+    }
+
+    /** It has no checksum, so that an operator can replace it. */
+    static String loadToken(Path dir) {
+        Path file = dir.resolve(TOKEN);
+        String token = read(file);
+        requirePrivate(file);
+        if (!token.matches("[A-Za-z0-9._~+/=-]{32,512}")) {
+            throw new ConfigException(file + " must hold one word of 32 to 512 letters and digits; make one with:"
+                    + " openssl rand -hex 32");
+        }
+        return token;
     }
 
     /** Private from its creation, and whole or absent after a power cut. */
@@ -156,7 +170,7 @@ final class ConfigFiles {
             if (!PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
                 throw new ConfigException(
                         file + " is open to other users (" + PosixFilePermissions.toString(permissions)
-                                + "), and whoever reads it can join the cluster; run: chmod 600 " + file);
+                                + "), and whoever reads it can use the cluster; run: chmod 600 " + file);
             }
         } catch (IOException e) {
             throw new ConfigException("cannot read the permissions of " + file + RECOPY, e);

@@ -36,8 +36,6 @@ final class Issuer {
     private Issuer() {}
 
     static Credentials issue(UUID cluster, List<Address> controllers) {
-        byte[] secret = new byte[32];
-        new SecureRandom().nextBytes(secret);
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -56,13 +54,19 @@ final class Issuer {
                     .build(signer)
                     .getEncoded();
             return new Credentials(
-                    HexFormat.of().formatHex(secret),
+                    randomHex(),
                     pem("CERTIFICATE", authority),
                     pem("CERTIFICATE", member),
                     pem("PRIVATE KEY", memberKeys.getPrivate().getEncoded()));
         } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
             throw new IllegalStateException("this JDK cannot make P-256 certificates", e);
         }
+    }
+
+    static String randomHex() {
+        byte[] secret = new byte[32];
+        new SecureRandom().nextBytes(secret);
+        return HexFormat.of().formatHex(secret);
     }
 
     private static X509v3CertificateBuilder certificate(X500Name issuer, int serial, X500Name subject, KeyPair keys) {

@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import dev.weft.inspect.InspectionDesk;
 import dev.weft.link.Links;
 import dev.weft.link.ReliableLinks;
 import dev.weft.loop.CarrierLoop;
@@ -17,6 +18,7 @@ import dev.weft.replication.Replicator;
 import dev.weft.replication.Shards;
 import dev.weft.replication.StoredMemory;
 import dev.weft.store.LogStore;
+import dev.weft.thread.Census;
 import dev.weft.thread.ThreadRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,13 +67,15 @@ public final class Member implements AutoCloseable {
                 new LinuxProcesses(),
                 new Random());
         // Each layer hears of a new view before the one above it.
-        Links links = new ReliableLinks(network, loop, membership);
+        InspectionDesk desk = new InspectionDesk(network, membership::self);
+        Links links = new ReliableLinks(desk, loop, membership);
         Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);
         threads = new ThreadRuntime(loop, links, membership, shards, app.loader(), runtime -> {
             space = new ObjectSpace(app, runtime, options.name());
             space.install();
             return space.application();
         });
+        desk.consult(new Census(threads));
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

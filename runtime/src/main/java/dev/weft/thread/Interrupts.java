@@ -125,6 +125,7 @@ final class Interrupts {
             raised[at + 1] = interrupt.number();
             strand.raised = raised;
             strand.raise();
+            site.meters.interrupted();
         }
         acknowledge(interrupt);
     }

@@ -50,6 +50,7 @@ final class Monitors {
         } else if (cell.holder != strand && strand.awaited == null) {
             strand.awaited = cell;
             cell.queue.add(strand);
+            site.meters.contends(strand, cell);
         }
         return cell.holder == strand;
     }
@@ -122,6 +123,7 @@ final class Monitors {
                 Causality.part(strand, cell);
                 free(strand, cell);
                 cell.waiters.add(strand);
+                site.meters.awaits(strand);
                 strand.awaited = cell;
                 if (nanos > 0) {
                     timer = site.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
@@ -198,6 +200,7 @@ final class Monitors {
                 grant(waiter, cell);
             } else {
                 cell.queue.add(waiter);
+                site.meters.awaits(waiter);
             }
             if (!all) {
                 break;
@@ -225,6 +228,7 @@ final class Monitors {
         cell.token = 0;
         Strand next = cell.queue.poll();
         if (next != null) {
+            site.meters.dequeued(next);
             grant(next, cell);
         }
         site.cells.leave(cell);

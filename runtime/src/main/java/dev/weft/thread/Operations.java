@@ -45,6 +45,7 @@ final class Operations {
             };
         } finally {
             try (var _ = site.loop.lock()) {
+                site.meters.served(route);
                 site.cells.leave(cell);
             }
         }

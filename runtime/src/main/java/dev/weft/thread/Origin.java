@@ -67,6 +67,7 @@ final class Origin {
 
     private Strand spawn(@Nullable String name, Function<Strand, Callable<?>> task) {
         Strand strand = create(false, name);
+        site.meters.started();
         live++;
         notBegun++;
         site.newThread(strand, () -> run(strand, task.apply(strand))).start();
@@ -89,6 +90,7 @@ final class Origin {
                 notBegun--;
             }
             strand.checkAlive();
+            strand.label();
             value = task.call();
         } catch (Throwable e) {
             thrown = e;
@@ -122,6 +124,7 @@ final class Origin {
             return;
         }
         life.end(value, thrown);
+        site.meters.ended(life);
         obituaries.add(life);
         if (life.joiners != null) {
             life.joiners.forEach(joiner -> answer(joiner, life));

@@ -23,7 +23,7 @@ final class Route {
 
     private long hint;
     private boolean delayed;
-    private final long sinceNanos;
+    final long sinceNanos;
 
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
     Route(Site site, Strand strand, Op op, Ref ref, int delayMillis) {

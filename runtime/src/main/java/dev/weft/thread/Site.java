@@ -51,6 +51,7 @@ final class Site {
     final Origin origin = new Origin(this);
     final Joins joins = new Joins(this);
     final Causality causality = new Causality(this);
+    final Meters meters;
     final Cells cells;
     final Loans loans;
     final Ledger ledger;
@@ -70,6 +71,7 @@ final class Site {
         this.shards = shards;
         this.app = runtime.application();
         this.self = membership.self();
+        this.meters = new Meters(this);
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);

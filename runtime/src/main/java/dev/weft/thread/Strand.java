@@ -81,6 +81,8 @@ final class Strand implements Loop.Gate {
     @Nullable
     Cell awaited;
 
+    long awaitingSinceNanos;
+
     /** A notify chose this strand, and it has not yet regained the monitor. */
     boolean notified;
 
@@ -288,6 +290,16 @@ final class Strand implements Loop.Gate {
             site.cells.leave(cell);
         }
         pins = 0;
+    }
+
+    /** Gives a Java thread of the runtime's the ID as its name, which logs show. Most never log, so it is done late. */
+    void label() {
+        Thread running = thread;
+        if (running != null
+                && (life == null || !life.ordinary)
+                && running.getName().isEmpty()) {
+            running.setName("weft-" + id);
+        }
     }
 
     void raise() {

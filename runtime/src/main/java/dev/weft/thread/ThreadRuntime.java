@@ -137,6 +137,11 @@ public final class ThreadRuntime implements Threads {
         }
     }
 
+    @Nullable
+    Site site() {
+        return site;
+    }
+
     Application application() {
         return application;
     }
@@ -436,6 +441,7 @@ public final class ThreadRuntime implements Threads {
         Strand strand = frame.strand;
         try (var _ = loop.lock()) {
             frame.cell.exposed = true;
+            frame.strand.label();
         }
         // A dead thread's handlers may still speak, but not of what could be lost.
         if (strand.death == null || !strand.site.causality.hasNothingOpen(strand, frame.cell)) {

@@ -1,5 +1,6 @@
 package dev.weft.weave;
 
+import dev.weft.claims.Claim;
 import java.net.URLClassLoader;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppLoader extends URLClassLoader {
     private static final ClassLoader RUNTIME = Objects.requireNonNull(AppLoader.class.getClassLoader());
+
+    private static final String CLAIM = Claim.CLASS.replace('.', '/');
 
     static {
         registerAsParallelCapable();
@@ -28,7 +31,8 @@ public final class AppLoader extends URLClassLoader {
 
     /** A loader that weaves every class that it defines. */
     public static ClassLoader weaving(ClassPath classPath) {
-        Hierarchy hierarchy = new Hierarchy(classPath::read, RUNTIME, new Ancestors());
+        Hierarchy hierarchy = new Hierarchy(
+                name -> name.equals(CLAIM) ? claimClass() : classPath.read(name), RUNTIME, new Ancestors());
         hierarchy.scan(classPath);
         return new AppLoader(classPath, new Weaver(hierarchy));
     }
@@ -41,6 +45,10 @@ public final class AppLoader extends URLClassLoader {
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String internal = name.replace('.', '/');
+        if (weaver != null && internal.equals(CLAIM)) {
+            byte[] woven = weaver.weave(claimClass());
+            return defineClass(name, woven, 0, woven.length);
+        }
         ClassPath.Root root = Names.isWeft(internal) ? null : classPath.rootOf(internal);
         if (root == null) {
             return RUNTIME.loadClass(name);
@@ -51,6 +59,11 @@ public final class AppLoader extends URLClassLoader {
         }
         definePackageOf(name, root);
         return defineClass(name, bytes, 0, bytes.length, new CodeSource(root.url(), (CodeSigner[]) null));
+    }
+
+    /** The runtime's one shared class. */
+    private static byte[] claimClass() {
+        return Objects.requireNonNull(Hierarchy.classFile(RUNTIME, CLAIM));
     }
 
     /** Libraries read their own version from their package. */

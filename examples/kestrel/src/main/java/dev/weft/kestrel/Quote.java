@@ -1,5 +1,6 @@
 package dev.weft.kestrel;
 
+import dev.weft.Exposed;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ public class Quote {
     }
 
     /** Gives a plan its price, whether or not it has asked yet. */
+    @Exposed
     public synchronized void answer(long planId, int price) {
         prices.put(planId, price);
         notifyAll();

@@ -1,5 +1,6 @@
 package dev.weft.kestrel;
 
+import dev.weft.Exposed;
 import dev.weft.Shared;
 import dev.weft.Weft;
 
@@ -11,6 +12,7 @@ public class Shipment extends Stop {
     }
 
     /** Holds this shipment's lock while the plan travels from node to node. */
+    @Exposed
     public synchronized int plan(Plan plan) throws InterruptedException {
         record(plan);
         return Facility.numbered(plan.route()[0]).visit(plan, 0);

@@ -1,5 +1,6 @@
 package dev.weft.kestrel;
 
+import dev.weft.Exposed;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ public abstract class Stop {
     @SuppressWarnings("unused")
     private final byte[] details = new byte[64];
 
+    @Exposed
     public synchronized long visits() {
         return visits;
     }

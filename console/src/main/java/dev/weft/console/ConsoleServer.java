@@ -1,0 +1,220 @@
+package dev.weft.console;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.weft.config.ClusterConfig;
+import dev.weft.config.Credentials;
+import dev.weft.inspect.ThreadState;
+import dev.weft.member.MemberOptions;
+import dev.weft.membership.AdminException;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.survey.Deadlocks;
+import dev.weft.survey.Intervention;
+import dev.weft.survey.LockList;
+import dev.weft.survey.StitchedStack;
+import dev.weft.survey.Surveyor;
+import dev.weft.survey.ThreadList;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens, and says which handler has which path. */
+public final class ConsoleServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ConsoleServer.class);
+    private static final int MAX_WAIT_SECONDS = 60;
+    private static final int BACKLOG = 1_024;
+
+    /**
+     * How to serve.
+     *
+     * @param identity null for the cluster's own certificate, and then no TLS on loopback
+     * @param member how to join as a client, to run calls; null without the application's jar
+     */
+    public record Options(
+            ClusterConfig config,
+            String token,
+            Address listen,
+            @Nullable TlsFiles identity,
+            @Nullable MemberOptions member) {}
+
+    /** A certificate chain and its PKCS #8 key, in PEM. */
+    public record TlsFiles(Path certificate, Path key) {}
+
+    private final HttpServer server;
+    private final String host;
+    private final Surveyor surveyor;
+    private final @Nullable Gateway gateway;
+
+    /** Serves at once, whether or not the cluster runs. The message of a failure is fit to print. */
+    public ConsoleServer(Options options) throws IOException {
+        server = bind(options);
+        host = options.listen.host();
+        surveyor = new Surveyor(options.config);
+        gateway = options.member == null ? null : new Gateway(options.member);
+        Router router = new Router(options.token);
+        routeOpen(router);
+        routeInspection(router);
+        routeCalls(router);
+        server.createContext("/", router);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+    }
+
+    public Address address() {
+        return new Address(host, server.getAddress().getPort());
+    }
+
+    public String url() {
+        return (server instanceof HttpsServer ? "https://" : "http://") + address() + "/";
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        if (gateway != null) {
+            gateway.close();
+        }
+        surveyor.close();
+    }
+
+    private static HttpServer bind(Options options) throws IOException {
+        InetSocketAddress address = new InetSocketAddress(options.listen.host(), options.listen.port());
+        if (address.isUnresolved()) {
+            throw new IOException("the host " + options.listen.host() + " is unknown; give an address of this machine");
+        }
+        boolean plain = options.identity == null && address.getAddress().isLoopbackAddress();
+        HttpServer server = plain ? HttpServer.create() : secureServer(options);
+        try {
+            server.bind(address, BACKLOG);
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot listen on " + options.listen + " (" + e.getMessage() + "); give a free port of"
+                            + " this machine with --listen",
+                    e);
+        }
+        return server;
+    }
+
+    private static HttpServer secureServer(Options options) throws IOException {
+        TlsFiles files = options.identity;
+        Credentials own = options.config.credentials();
+        SslContextBuilder tls = files == null
+                ? SslContextBuilder.forServer(own.privateKey(), own.certificate())
+                : SslContextBuilder.forServer(files.certificate.toFile(), files.key.toFile());
+        JdkSslContext context = (JdkSslContext) tls.sslProvider(SslProvider.JDK).build();
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
+        return server;
+    }
+
+    private void routeOpen(Router router) throws IOException {
+        serveFile(router, "/", "index.html", "text/html");
+        serveFile(router, "/console.css", "console.css", "text/css");
+        serveFile(router, "/console.js", "console.js", "text/javascript");
+        router.open("/healthz", _ -> Response.text(200, "text/plain", "ok\n"));
+        router.open(
+                "/readyz",
+                _ -> isServing()
+                        ? Response.text(200, "text/plain", "ready\n")
+                        : Response.text(503, "text/plain", "not ready\n"));
+    }
+
+    /** A cluster that lacks a third copy still serves, and a load balancer should not turn away from it. */
+    private boolean isServing() {
+        try {
+            ClusterStatus status = surveyor.begin().status();
+            return status.leader() >= 0 && status.shards() > 0 && status.shardsServed() == status.shards();
+        } catch (AdminException e) {
+            LOG.debug("Not ready", e);
+            return false;
+        }
+    }
+
+    private static void serveFile(Router router, String path, String name, String type) throws IOException {
+        try (InputStream in = Objects.requireNonNull(ConsoleServer.class.getResourceAsStream(name))) {
+            Response file = Response.text(200, type, new String(in.readAllBytes(), StandardCharsets.UTF_8));
+            router.open(path, _ -> file);
+        }
+    }
+
+    private void routeInspection(Router router) {
+        router.route("GET", "/metrics", _ -> Prometheus.scrape(surveyor));
+        router.route("GET", "/v1/overview", _ -> Response.json(Overview.of(surveyor.begin())));
+        router.route("GET", "/v1/deadlocks", _ -> Response.json(Deadlocks.of(surveyor.begin())));
+        router.route("GET", "/v1/locks", this::locks, "object", "limit");
+        router.route("GET", "/v1/threads", this::threads, "name", "minAgeSeconds", "state", "object", "limit");
+        router.route(
+                "GET",
+                "/v1/threads/{id}",
+                request -> Response.json(StitchedStack.of(surveyor.begin(), thread(request))));
+        router.route(
+                "POST",
+                "/v1/threads/{id}/interrupt",
+                request -> logged(Intervention.interrupt(surveyor, thread(request))));
+        router.route("POST", "/v1/threads/{id}/kill", request -> logged(Intervention.kill(surveyor, thread(request))));
+    }
+
+    private Response locks(Request request) throws InterruptedException {
+        int limit = request.number("limit", 20, ThreadList.MAX_LIMIT);
+        return Response.json(LockList.of(surveyor.begin(), request.text("object"), limit));
+    }
+
+    private Response threads(Request request) throws InterruptedException {
+        String state = request.text("state");
+        ThreadList.Filter filter = new ThreadList.Filter(
+                request.text("name"),
+                1_000L * request.number("minAgeSeconds", 0, Integer.MAX_VALUE),
+                state.isEmpty() ? null : ThreadState.parse(state),
+                request.text("object"),
+                request.number("limit", 50, ThreadList.MAX_LIMIT));
+        return Response.json(ThreadList.of(surveyor.begin(), filter));
+    }
+
+    private static ThreadId thread(Request request) {
+        return ThreadId.parse(request.id());
+    }
+
+    private static Response logged(Intervention intervention) {
+        LOG.info("On request: {}", intervention.message());
+        return Response.json(intervention.done() ? 200 : 202, intervention);
+    }
+
+    private void routeCalls(Router router) {
+        router.route("POST", "/v1/calls", this::start, "wait");
+        router.route("GET", "/v1/calls/{id}", request -> gateway().get(request.id(), wait(request)), "wait");
+        router.route("POST", "/v1/calls/{id}/cancel", request -> gateway().cancel(request.id(), wait(request)), "wait");
+    }
+
+    private Response start(Request request) throws IOException, InterruptedException {
+        String key = request.header("Idempotency-Key");
+        if (key == null) {
+            throw new HttpError(400, "send an Idempotency-Key header, such as a UUID; a retry must send the same one");
+        }
+        return gateway().start(key, request.body(), wait(request));
+    }
+
+    private static Duration wait(Request request) {
+        return Duration.ofSeconds(request.number("wait", 0, MAX_WAIT_SECONDS));
+    }
+
+    private Gateway gateway() {
+        if (gateway == null) {
+            throw new HttpError(501, "this console runs no calls; start it with --app and the application's jar");
+        }
+        return gateway;
+    }
+}

@@ -1,0 +1,241 @@
+package dev.weft.console;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.claims.Claim;
+import dev.weft.member.Member;
+import dev.weft.member.MemberOptions;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Runs calls for HTTP clients, each at most once.
+ *
+ * <p>A start begins a logical thread, which first takes the {@link Claim} of its key, and runs the method only if it
+ * won. It then settles the claim with the outcome. All that a gateway knows is in claims, so a retry may reach any
+ * gateway. A thread dies with its gateway; whoever next reads its claim settles that as failed, and it is not run again.
+ *
+ * <p>The process joins the cluster at its first call, so a console that only watches is not a member.
+ */
+final class Gateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    private static final Duration JOIN_LIMIT = Duration.ofSeconds(10);
+    private static final Duration KEPT_FOR = Duration.ofHours(24);
+    private static final Duration SWEEP_EVERY = Duration.ofHours(1);
+    private static final int MAX_RUNNING = 50_000;
+
+    private final MemberOptions options;
+    private final Class<? extends Claim> claims;
+    private final Semaphore room = new Semaphore(MAX_RUNNING);
+    private @Nullable Member member;
+
+    /** A claimed key. The outcome is null until it is settled. */
+    private record Entry(
+            String request, String thread, @Nullable String outcome) {
+        static @Nullable Entry of(List<String> fields) {
+            return fields.isEmpty()
+                    ? null
+                    : new Entry(fields.get(0), fields.get(1), fields.get(2).isEmpty() ? null : fields.get(2));
+        }
+    }
+
+    Gateway(MemberOptions options) {
+        this.options = options;
+        try {
+            claims = Class.forName(Claim.CLASS, false, options.app().loader()).asSubclass(Claim.class);
+        } catch (ClassNotFoundException e) {
+            throw new IllegalStateException("the application's loader always has " + Claim.CLASS, e);
+        }
+    }
+
+    Response start(String key, byte[] body, Duration wait) throws InterruptedException {
+        Claim claim = claim(key);
+        Invocation call = Invocation.parse(body, options.app().loader());
+        if (!room.tryAcquire()) {
+            throw new HttpError(
+                    429, "this console runs " + MAX_RUNNING + " calls, which is its limit; try again later");
+        }
+        CompletableFuture<Entry> claimed = new CompletableFuture<>();
+        try {
+            Weft.start(call.name() + " (" + key + ")", () -> {
+                try {
+                    run(claim, call, claimed);
+                } catch (RuntimeException | Error e) {
+                    claimed.completeExceptionally(e);
+                    throw e;
+                } finally {
+                    room.release();
+                }
+                return null;
+            });
+        } catch (RuntimeException | Error e) {
+            room.release();
+            throw e;
+        }
+        Entry entry = awaitClaim(claimed);
+        if (!entry.request().equals(call.digest())) {
+            throw new HttpError(409, "that Idempotency-Key was used for another request; give each call its own");
+        }
+        return describe(key, follow(claim, entry, wait));
+    }
+
+    Response get(String key, Duration wait) throws InterruptedException {
+        Claim claim = claim(key);
+        return describe(key, follow(claim, existing(key, claim), wait));
+    }
+
+    Response cancel(String key, Duration wait) throws InterruptedException {
+        Claim claim = claim(key);
+        Entry entry = existing(key, claim);
+        if (entry.outcome() == null) {
+            Weft.thread(entry.thread()).interrupt();
+        }
+        return describe(key, follow(claim, entry, wait));
+    }
+
+    @Override
+    public synchronized void close() {
+        if (member != null) {
+            member.close();
+        }
+    }
+
+    private static void run(Claim claim, Invocation call, CompletableFuture<Entry> claimed) {
+        String self = Weft.currentThread().id();
+        Entry entry = Objects.requireNonNull(Entry.of(claim.claim(call.digest(), self)));
+        claimed.complete(entry);
+        if (entry.thread().equals(self)) {
+            claim.settle(self, outcomeOf(call), System.currentTimeMillis());
+        }
+    }
+
+    private static String outcomeOf(Invocation call) {
+        Object result;
+        try {
+            if (Thread.interrupted()) {
+                throw new InterruptedException("cancelled before it began");
+            }
+            result = call.run();
+        } catch (Throwable thrown) {
+            return Outcomes.threw(thrown);
+        }
+        return Outcomes.returned(result);
+    }
+
+    /** A thread that dies before its first instruction never says so, hence the limit. */
+    private static Entry awaitClaim(CompletableFuture<Entry> claimed) throws InterruptedException {
+        try {
+            return claimed.get(JOIN_LIMIT.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new HttpError(
+                    503,
+                    "it is not known whether the call was accepted (" + e.getMessage()
+                            + "); send it again with the same Idempotency-Key",
+                    e);
+        }
+    }
+
+    /** Waits that long for the claim's thread to end, and settles the claim if the thread ended without doing so. */
+    private static Entry follow(Claim claim, Entry entry, Duration wait) throws InterruptedException {
+        if (entry.outcome() != null) {
+            return entry;
+        }
+        LogicalThread<?> thread = Weft.thread(entry.thread());
+        String why = "thread " + entry.thread() + " ended, and its outcome was not saved";
+        try {
+            // A join of no time would end before another process could answer.
+            if (wait.isZero() && thread.isAlive()) {
+                return entry;
+            }
+            thread.join(wait.isZero() ? JOIN_LIMIT : wait);
+        } catch (TimeoutException _) {
+            return entry;
+        } catch (ExecutionException e) {
+            why = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
+        } catch (RefusedError forgotten) {
+            LOG.debug("Thread {} ended long ago", entry.thread(), forgotten);
+        }
+        Entry settled = Entry.of(claim.settle(entry.thread(), Outcomes.failed(why), System.currentTimeMillis()));
+        return Objects.requireNonNullElse(settled, entry);
+    }
+
+    private static Response describe(String key, Entry entry) {
+        String outcome = entry.outcome();
+        ObjectNode call = AppJson.MAPPER.createObjectNode().put("id", key).put("thread", entry.thread());
+        call.setAll(outcome == null ? Outcomes.state("running") : (ObjectNode) AppJson.MAPPER.readTree(outcome));
+        return Response.text(outcome == null ? 202 : 200, "application/json", call + "\n");
+    }
+
+    private Entry existing(String key, Claim claim) {
+        Entry entry = Weft.exists(claims, key) ? Entry.of(claim.read()) : null;
+        if (entry == null) {
+            throw new HttpError(404, "there is no call " + key + ": it was never accepted, or ended over a day ago");
+        }
+        return entry;
+    }
+
+    private Claim claim(String key) throws InterruptedException {
+        if (!key.matches("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}")) {
+            throw new HttpError(
+                    400,
+                    "an idempotency key has up to 128 letters, digits and . _ : - and starts with a"
+                            + " letter or digit");
+        }
+        try {
+            member().awaitJoined(JOIN_LIMIT);
+        } catch (IllegalStateException | UncheckedIOException e) {
+            throw new HttpError(503, "this console cannot join the cluster: " + e.getMessage(), e);
+        }
+        return Weft.get(claims, key);
+    }
+
+    private synchronized Member member() {
+        if (member == null) {
+            member = Member.start(options);
+            Thread.ofPlatform().name("claim-sweeper").daemon().start(this::sweepForEver);
+        }
+        return member;
+    }
+
+    private void sweepForEver() {
+        try {
+            for (Thread.sleep(Duration.ofMinutes(1)); ; Thread.sleep(SWEEP_EVERY)) {
+                try {
+                    sweep(System.currentTimeMillis() - KEPT_FOR.toMillis());
+                } catch (ThreadFailedError | RefusedError e) {
+                    LOG.warn("Old calls will be forgotten in an hour, not now: {}", e.getMessage());
+                }
+            }
+        } catch (InterruptedException e) {
+            LOG.warn("Old calls are no longer forgotten, because this thread was interrupted", e);
+        }
+    }
+
+    private void sweep(long beforeMillis) throws InterruptedException {
+        for (String key : Weft.keys(claims)) {
+            Claim claim = Weft.get(claims, key);
+            Entry entry = Entry.of(claim.read());
+            if (entry != null) {
+                follow(claim, entry, Duration.ZERO);
+            }
+            try {
+                claim.expire(beforeMillis);
+            } catch (RefusedError inUse) {
+                LOG.debug("Call {} is being read, and stays for now", key, inUse);
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.weft.console;
+
+import dev.weft.Exposed;
+import dev.weft.Weft;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+
+/**
+ * A request for a call, checked and ready to run.
+ *
+ * @param digest the same for two requests that differ only in spacing or the order of their fields
+ */
+record Invocation(Object target, Method method, @Nullable Object[] arguments, String name, String digest) {
+    private static final Set<String> FIELDS = Set.of("class", "key", "method", "args");
+    private static final String SHAPE = "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}";
+
+    /** Runs nothing on the cluster. */
+    static Invocation parse(byte[] body, ClassLoader application) {
+        JsonNode request;
+        try {
+            request = AppJson.MAPPER.readTree(body);
+        } catch (JacksonException e) {
+            throw new HttpError(400, "the body is not JSON (" + e.getOriginalMessage() + "); " + SHAPE, e);
+        }
+        JsonNode args = request.path("args");
+        if (!FIELDS.containsAll(request.propertyNames())
+                || !Stream.of("class", "key", "method")
+                        .allMatch(field -> request.path(field).isString())
+                || !(args.isArray() || args.isMissingNode())) {
+            throw new HttpError(400, "the body has the wrong shape; " + SHAPE);
+        }
+        String className = request.get("class").stringValue();
+        String key = request.get("key").stringValue();
+        Class<?> type = sharedClass(className, application);
+        Method method = exposed(type, className, request.get("method").stringValue(), args.size());
+        Object target = Weft.get(Objects.requireNonNull(type), key);
+        String name = type.getSimpleName() + "[" + key + "]." + method.getName();
+        return new Invocation(target, method, arguments(method, args), name, digest(request));
+    }
+
+    /** Throws what the method does. */
+    @Nullable
+    Object run() throws Throwable {
+        try {
+            return method.invoke(target, arguments);
+        } catch (InvocationTargetException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+    }
+
+    private static @Nullable Class<?> sharedClass(String name, ClassLoader application) {
+        try {
+            Class<?> type = Class.forName(name, false, application);
+            return AppJson.isShared(type) ? type : null;
+        } catch (ClassNotFoundException | NoClassDefFoundError _) {
+            return null;
+        }
+    }
+
+    /** A caller learns nothing of what is not exposed. */
+    private static Method exposed(@Nullable Class<?> type, String className, String name, int count) {
+        List<Method> named = Stream.of(type == null ? new Method[0] : type.getMethods())
+                .filter(method -> method.getName().equals(name) && method.isAnnotationPresent(Exposed.class))
+                .filter(method -> !method.isBridge() && !Modifier.isStatic(method.getModifiers()))
+                .toList();
+        if (named.isEmpty()) {
+            throw new HttpError(
+                    404,
+                    className + "." + name + " is not exposed; give the full name of a @Shared class,"
+                            + " and a public method of it that has @Exposed");
+        }
+        List<Method> fitting = named.stream()
+                .filter(method -> method.getParameterCount() == count)
+                .toList();
+        if (fitting.size() != 1) {
+            throw new HttpError(
+                    400,
+                    (fitting.isEmpty() ? "no" : "more than one") + " exposed method of that name takes " + count
+                            + " arguments; there are " + named);
+        }
+        fitting.getFirst().setAccessible(true); // its class need not be public
+        return fitting.getFirst();
+    }
+
+    private static @Nullable Object[] arguments(Method method, JsonNode args) {
+        Type[] types = method.getGenericParameterTypes();
+        @Nullable Object[] arguments = new Object[types.length];
+        for (int i = 0; i < types.length; i++) {
+            try {
+                arguments[i] = AppJson.MAPPER.treeToValue(args.get(i), AppJson.MAPPER.constructType(types[i]));
+            } catch (JacksonException e) {
+                throw new HttpError(
+                        400, "args[" + i + "] is not a " + types[i].getTypeName() + ": " + e.getOriginalMessage(), e);
+            }
+        }
+        return arguments;
+    }
+
+    private static String digest(JsonNode request) {
+        byte[] canonical = AppJson.MAPPER
+                .writer()
+                .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                .writeValueAsBytes(request);
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(canonical));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

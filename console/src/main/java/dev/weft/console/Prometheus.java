@@ -1,0 +1,146 @@
+package dev.weft.console;
+
+import dev.weft.inspect.Histogram;
+import dev.weft.inspect.Metric;
+import dev.weft.inspect.Query;
+import dev.weft.inspect.Vitals;
+import dev.weft.membership.AdminException;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.ClusterStatus.MemberInfo;
+import dev.weft.membership.Profile;
+import dev.weft.survey.Survey;
+import dev.weft.survey.Surveyor;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** One scrape of the whole cluster. Each member has its own series, so that a silent one dents no sum's history. */
+final class Prometheus {
+    private static final double[] BOUNDS = IntStream.range(0, Histogram.BUCKETS)
+            .mapToDouble(Histogram::upperBoundSeconds)
+            .toArray();
+
+    private final List<MetricSnapshot> families = new ArrayList<>();
+    private final Map<Labels, Vitals> members = new LinkedHashMap<>();
+
+    private Prometheus() {}
+
+    static Response scrape(Surveyor surveyor) throws IOException, InterruptedException {
+        Prometheus scrape = new Prometheus();
+        try {
+            Survey survey = surveyor.begin();
+            scrape.addCluster(survey.status().ready(), Overview.reachableControllers(survey.status()));
+            scrape.addShards(survey.status());
+            scrape.addMembers(survey);
+        } catch (AdminException _) {
+            scrape.addCluster(false, 0);
+        }
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(scrape.families));
+        return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    }
+
+    private void addCluster(boolean ready, long controllers) {
+        gauge(
+                "weft_cluster_ready",
+                "1 if every object has all its copies and every controller has caught up.",
+                ready ? 1 : 0);
+        gauge("weft_controllers_reachable", "Controllers that answer.", controllers);
+    }
+
+    private void addShards(ClusterStatus status) {
+        gauge("weft_shards", "Shards in the cluster.", status.shards());
+        gauge("weft_shards_served", "Shards that have a primary.", status.shardsServed());
+        gauge("weft_shards_fully_copied", "Shards that have all their copies.", status.shardsFullyCopied());
+        gauge(
+                "weft_threads_stuck",
+                "Dead threads that keep their locks, in library code.",
+                status.stuck().size());
+        gauge(
+                "weft_fence_epoch",
+                "Rises with each eviction and each thread that is declared dead.",
+                status.fenceEpoch());
+    }
+
+    private void addMembers(Survey survey) throws InterruptedException {
+        Map<Long, Vitals> answers = new HashMap<>();
+        survey.askAll(new Query.Measure(), Vitals::read).forEach(answer -> answers.put(answer.member(), answer.row()));
+        GaugeSnapshot.Builder up =
+                GaugeSnapshot.builder().name("weft_member_up").help("1 if the member answered.");
+        Set<String> names = new HashSet<>();
+        for (MemberInfo member : survey.status().members()) {
+            Profile profile = member.profile();
+            // Clients may share a name.
+            String name = names.add(profile.title()) ? profile.name() : profile.name() + "#" + member.incarnation();
+            Labels labels = Labels.of("member", name, "role", Overview.role(profile));
+            Vitals vitals = answers.get(member.incarnation());
+            up.dataPoint(new GaugeDataPointSnapshot(vitals == null ? 0 : 1, labels, null));
+            if (vitals != null) {
+                members.put(labels, vitals);
+            }
+        }
+        families.add(up.build());
+        for (Metric metric : Metric.values()) {
+            families.add(metric.isCounter() ? counter(metric) : gauge(metric));
+        }
+        histogram("weft_call_seconds", "A sample of calls, from arrival to return.", Vitals::calls);
+        histogram("weft_thread_seconds", "Started threads, from start to end.", Vitals::threads);
+        histogram("weft_lock_wait_seconds", "Stays in a monitor's queue.", Vitals::lockWaits);
+    }
+
+    private void gauge(String name, String help, long value) {
+        families.add(GaugeSnapshot.builder()
+                .name(name)
+                .help(help)
+                .dataPoint(new GaugeDataPointSnapshot((double) value, Labels.EMPTY, null))
+                .build());
+    }
+
+    private MetricSnapshot gauge(Metric metric) {
+        GaugeSnapshot.Builder family =
+                GaugeSnapshot.builder().name(metric.key()).help(metric.help());
+        members.forEach((labels, vitals) ->
+                family.dataPoint(new GaugeDataPointSnapshot((double) vitals.get(metric), labels, null)));
+        return family.build();
+    }
+
+    private MetricSnapshot counter(Metric metric) {
+        CounterSnapshot.Builder family = CounterSnapshot.builder()
+                .name(metric.key().replace("_total", ""))
+                .help(metric.help());
+        members.forEach((labels, vitals) ->
+                family.dataPoint(new CounterDataPointSnapshot((double) vitals.get(metric), labels, null, 0)));
+        return family.build();
+    }
+
+    private void histogram(String name, String help, Function<Vitals, Histogram> part) {
+        HistogramSnapshot.Builder family =
+                HistogramSnapshot.builder().name(name).help(help);
+        members.forEach((labels, vitals) -> family.dataPoint(HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(BOUNDS, part.apply(vitals).counts()))
+                .sum(part.apply(vitals).sumSeconds())
+                .build()));
+        families.add(family.build());
+    }
+}

@@ -1,0 +1,86 @@
+package dev.weft.survey;
+
+import dev.weft.inspect.Presence;
+import dev.weft.inspect.Query;
+import dev.weft.inspect.ThreadState;
+import dev.weft.model.ThreadId;
+import dev.weft.survey.Survey.From;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What came of an operator's interrupt or kill.
+ *
+ * @param done false if it is not known to have taken full effect
+ * @param outcome {@code raised}, {@code fenced}, {@code stuck} or {@code unconfirmed}
+ */
+public record Intervention(String thread, boolean done, String outcome, String message, Coverage coverage) {
+    private static final Duration LIMIT = Duration.ofSeconds(15);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private enum Outcome {
+        RAISED,
+        FENCED,
+        STUCK,
+        UNCONFIRMED
+    }
+
+    /** Has one member send the interrupt, once. Throws {@link NoSuchThreadException} if the thread is not found. */
+    public static Intervention interrupt(Surveyor surveyor, ThreadId thread) throws InterruptedException {
+        Survey survey = surveyor.begin();
+        List<From<Presence>> parts = StitchedStack.parts(survey, thread, false);
+        From<Presence> sender = parts.stream()
+                .filter(part -> part.row().state() != ThreadState.CALLING)
+                .findAny()
+                .orElse(parts.getFirst());
+        if (survey.ask(List.of(sender.member()), new Query.Interrupt(thread), ThreadId::read, LIMIT)
+                .isEmpty()) {
+            return of(survey, thread, Outcome.UNCONFIRMED, "may or may not have been interrupted; look at its stack");
+        }
+        boolean queues = sender.row().state() == ThreadState.BLOCKED;
+        return of(
+                survey,
+                thread,
+                Outcome.RAISED,
+                !queues
+                        ? "has been interrupted"
+                        : "has been interrupted, but it queues for a monitor and goes on queueing; only a kill ends that");
+    }
+
+    /** Declares the thread dead, and waits until no member has a part of it. Throws as {@link #interrupt} does. */
+    public static Intervention kill(Surveyor surveyor, ThreadId thread) throws InterruptedException {
+        StitchedStack.parts(surveyor.begin(), thread, false); // a mistyped ID could belong to a later thread
+        surveyor.admin().condemn(thread, "an operator killed it", LIMIT);
+        for (long start = System.nanoTime(); ; Thread.sleep(POLL)) {
+            Survey survey = surveyor.begin();
+            if (ThreadSummary.of(survey, List.of(thread)).isEmpty()
+                    && survey.coverage().complete()) {
+                return of(survey, thread, Outcome.FENCED, "is dead and fenced, and its locks are free");
+            } else if (survey.status().stuck().stream()
+                    .anyMatch(stuck -> stuck.thread().equals(thread))) {
+                return of(
+                        survey,
+                        thread,
+                        Outcome.STUCK,
+                        "is dead, but stuck in library code; it keeps its locks until"
+                                + " it is out, or the process that its stack ends in is restarted");
+            } else if (System.nanoTime() - start > LIMIT.toNanos()) {
+                return of(
+                        survey,
+                        thread,
+                        Outcome.UNCONFIRMED,
+                        "is dead, and keeps its locks until every member has" + " confirmed that or been evicted");
+            }
+        }
+    }
+
+    private static Intervention of(Survey survey, ThreadId thread, Outcome outcome, String words) {
+        return new Intervention(
+                thread.toString(),
+                outcome == Outcome.RAISED || outcome == Outcome.FENCED,
+                outcome.name().toLowerCase(Locale.ROOT),
+                "Thread " + thread + " " + words + ".",
+                survey.coverage());
+    }
+}

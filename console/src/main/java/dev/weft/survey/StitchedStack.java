@@ -1,0 +1,145 @@
+package dev.weft.survey;
+
+import dev.weft.inspect.Presence;
+import dev.weft.inspect.Query;
+import dev.weft.inspect.ThreadState;
+import dev.weft.model.ThreadId;
+import dev.weft.survey.Survey.From;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's stack across all members.
+ *
+ * @param path from its start to its head
+ * @param moving the members' parts did not fit together, because the thread moved while they were taken
+ */
+public record StitchedStack(ThreadSummary thread, List<Step> path, boolean moving, Coverage coverage) {
+    private static final int ATTEMPTS = 3;
+
+    /**
+     * A stretch of the stack on one member, in one object or none.
+     *
+     * @param locked the thread holds the object's monitor
+     * @param lines innermost first
+     * @param missing the member did not answer, so this stands for whatever is there
+     */
+    public record Step(String member, @Nullable String object, boolean locked, List<String> lines, boolean missing) {}
+
+    /** Throws {@link NoSuchThreadException} if no part of it is found. */
+    public static StitchedStack of(Survey survey, ThreadId thread) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            List<From<Presence>> parts = parts(survey, thread, true);
+            List<Step> path = new ArrayList<>();
+            boolean fits = stitch(survey, thread, parts, path);
+            if (fits || attempt == ATTEMPTS) {
+                return new StitchedStack(ThreadSummary.of(survey, thread, parts), path, !fits, survey.coverage());
+            }
+        }
+    }
+
+    /** Follows the thread from its origin, so that few members are asked. Where the trail is broken, asks them all. */
+    static List<From<Presence>> parts(Survey survey, ThreadId thread, boolean withStack) throws InterruptedException {
+        Query query = new Query.Describe(List.of(thread), withStack);
+        List<From<Presence>> parts = new ArrayList<>();
+        Set<Long> asked = new HashSet<>();
+        for (Set<Long> next = Set.of(thread.origin()); !next.isEmpty(); ) {
+            parts.addAll(survey.ask(next, query, Presence::read));
+            asked.addAll(next);
+            boolean broken = parts.isEmpty() || isDead(parts) || !asked.stream().allMatch(survey::answers);
+            Set<Long> leads = new HashSet<>(broken ? survey.members() : Set.of());
+            parts.forEach(part -> leads.addAll(part.row().others()));
+            leads.removeAll(asked);
+            next = leads;
+        }
+        if (parts.isEmpty()) {
+            throw new NoSuchThreadException(thread, survey.coverage());
+        }
+        return parts;
+    }
+
+    /** Each call leads to the callee's next unused visit. Gives whether all were used and the last is the head's. */
+    private static boolean stitch(Survey survey, ThreadId thread, List<From<Presence>> parts, List<Step> path) {
+        Map<Long, Presence> presences = new HashMap<>();
+        Map<Long, ArrayDeque<Presence.Visit>> unused = new HashMap<>();
+        for (From<Presence> part : parts) {
+            presences.put(part.member(), part.row());
+            if (!part.row().visits().isEmpty()) {
+                unused.put(part.member(), new ArrayDeque<>(part.row().visits()));
+            }
+        }
+        long member = thread.origin();
+        while (true) {
+            ArrayDeque<Presence.Visit> visits = unused.get(member);
+            if (visits == null) {
+                boolean silent = !survey.answers(member);
+                if (silent) {
+                    path.add(new Step(survey.nameOf(member), null, false, List.of(), true));
+                } else if (!isDead(parts)) {
+                    return false;
+                }
+                if (unused.isEmpty()) {
+                    return true;
+                }
+                member = earliest(unused);
+                continue;
+            }
+            Presence.Visit visit = visits.remove();
+            Presence presence = Objects.requireNonNull(presences.get(member));
+            boolean last = visits.isEmpty();
+            append(path, survey.nameOf(member), presence, visit);
+            if (last) {
+                unused.remove(member);
+            }
+            if (visit.callee() != 0) {
+                member = visit.callee();
+            } else if (last && presence.state() != ThreadState.DEAD) {
+                return unused.isEmpty();
+            }
+        }
+    }
+
+    /** Each part of a dead thread unwinds by itself, so its calls may no longer lead to the others. */
+    private static boolean isDead(List<From<Presence>> parts) {
+        return parts.stream().anyMatch(part -> part.row().state() == ThreadState.DEAD);
+    }
+
+    private static long earliest(Map<Long, ArrayDeque<Presence.Visit>> unused) {
+        return Collections.min(
+                        unused.entrySet(),
+                        Comparator.comparingInt(
+                                entry -> entry.getValue().element().progress()))
+                .getKey();
+    }
+
+    private static void append(List<Step> path, String member, Presence presence, Presence.Visit visit) {
+        boolean atMonitor = visit.object().isEmpty() && visit.lines().isEmpty() && visit.callee() == 0;
+        String object = atMonitor && presence.awaited() != null ? presence.object() : visit.object();
+        if (!path.isEmpty() && !visit.lines().isEmpty()) {
+            // A method's prologue makes the call, so its caller's stack ends in the same method.
+            Step caller = path.getLast();
+            List<String> lines = caller.lines;
+            if (!lines.isEmpty()
+                    && method(lines.getFirst()).equals(method(visit.lines().getLast()))) {
+                path.set(
+                        path.size() - 1,
+                        new Step(caller.member, caller.object, caller.locked, lines.subList(1, lines.size()), false));
+            }
+        }
+        path.add(new Step(
+                member, ThreadSummary.unlessEmpty(object), presence.holds().contains(object), visit.lines(), false));
+    }
+
+    private static String method(String line) {
+        return line.substring(0, line.indexOf('('));
+    }
+}

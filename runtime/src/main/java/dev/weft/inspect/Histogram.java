@@ -1,0 +1,52 @@
+package dev.weft.inspect;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.Arrays;
+
+/** Counts durations in buckets whose bounds double, from 16 µs to 18 minutes. Not thread-safe. */
+public final class Histogram implements Writable {
+    /** The last bucket has no upper bound. */
+    public static final int BUCKETS = 28;
+
+    private static final int FIRST_SHIFT = 14;
+
+    private final long[] counts = new long[BUCKETS];
+    private long sumMicros;
+
+    public static Histogram read(In in) {
+        Histogram histogram = new Histogram();
+        Arrays.setAll(histogram.counts, _ -> in.varint());
+        histogram.sumMicros = in.varint();
+        return histogram;
+    }
+
+    @Override
+    public void write(Out out) {
+        Arrays.stream(counts).forEach(out::varint);
+        out.varint(sumMicros);
+    }
+
+    public static double upperBoundSeconds(int bucket) {
+        return bucket == BUCKETS - 1 ? Double.POSITIVE_INFINITY : (1L << (FIRST_SHIFT + bucket)) / 1e9;
+    }
+
+    public void add(long nanos) {
+        counts[Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(nanos >> FIRST_SHIFT))]++;
+        sumMicros += nanos / 1_000;
+    }
+
+    public void addAll(Histogram other) {
+        Arrays.setAll(counts, bucket -> counts[bucket] + other.counts[bucket]);
+        sumMicros += other.sumMicros;
+    }
+
+    public long[] counts() {
+        return counts.clone();
+    }
+
+    public double sumSeconds() {
+        return sumMicros / 1e6;
+    }
+}

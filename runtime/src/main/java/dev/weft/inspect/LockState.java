@@ -1,0 +1,60 @@
+package dev.weft.inspect;
+
+import dev.weft.membership.Codec;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A monitor that is held, queued for or waited on.
+ *
+ * @param queue the first of the {@code queued} threads, in order
+ * @param waiters the first of the {@code waiting} threads
+ * @param queuedMillis how long the head of the queue has been there
+ */
+public record LockState(
+        String object,
+        @Nullable ThreadId holder,
+        boolean holderDead,
+        int queued,
+        long queuedMillis,
+        List<ThreadId> queue,
+        int waiting,
+        List<ThreadId> waiters)
+        implements Writable {
+    /** How many of a monitor's queue, and of its waiters, are named. */
+    public static final int NAMED = 20;
+
+    public static LockState read(In in) {
+        return new LockState(
+                in.string(),
+                readHolder(in),
+                in.bool(),
+                in.count(),
+                in.varint(),
+                Codec.list(in, ThreadId::read),
+                in.count(),
+                Codec.list(in, ThreadId::read));
+    }
+
+    @Override
+    public void write(Out out) {
+        writeHolder(out.string(object), holder);
+        Codec.list(out.bool(holderDead).varint(queued).varint(queuedMillis), queue);
+        Codec.list(out.varint(waiting), waiters);
+    }
+
+    static @Nullable ThreadId readHolder(In in) {
+        return in.bool() ? ThreadId.read(in) : null;
+    }
+
+    static void writeHolder(Out out, @Nullable ThreadId holder) {
+        out.bool(holder != null);
+        if (holder != null) {
+            holder.write(out);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.weft.inspect;
+
+/** The numbers that every member reports. The order is part of the wire format, so new ones go last. */
+public enum Metric {
+    CALLS("calls_total", "Calls of shared objects' methods that have ended here."),
+    LOCK_WAITS("lock_waits_total", "Times that a thread found a monitor held, and queued."),
+    THREADS_STARTED("threads_started_total", "Threads that Weft.start began here."),
+    THREADS_ENDED("threads_ended_total", "Those of them that have ended, in any way."),
+    THREADS_FAILED("threads_failed_total", "Those of them that ended with ThreadFailedError."),
+    INTERRUPTS("interrupts_total", "Interrupts raised here."),
+    THREADS_PRESENT("threads_present", "Threads that began here, or have a frame or a monitor here."),
+    OBJECTS_IN_HEAP("objects_in_heap", "Shared objects that are loaded now."),
+    LEASED("leased", "1 while the member's lease runs, and it may run application code."),
+    HEAP_USED("heap_used_bytes", "The JVM's heap in use, garbage included."),
+    HEAP_LIMIT("heap_limit_bytes", "The most that the heap may grow to.");
+
+    private final String key;
+    private final String help;
+
+    Metric(String key, String help) {
+        this.key = key;
+        this.help = help;
+    }
+
+    /** Its name in Prometheus. */
+    public String key() {
+        return "weft_" + key;
+    }
+
+    public String help() {
+        return help;
+    }
+
+    /** Counters start from 0 in each incarnation. */
+    public boolean isCounter() {
+        return key.endsWith("_total");
+    }
+}

@@ -1,0 +1,100 @@
+package dev.weft.inspect;
+
+import dev.weft.membership.Codec;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A question to one member. The answer is a list of rows, and the member's threads go on while it is made.
+ *
+ * <pre>
+ * question:  MAGIC (4 bytes), VERSION (1), number, tag (1), fields
+ * answer:    number, incarnation, whether it is the last frame, rows; in one or more frames
+ * </pre>
+ */
+public sealed interface Query extends Writable {
+    int MAGIC = 0x4B4F4F4C;
+    int VERSION = 1;
+
+    static Query read(In in) {
+        int tag = in.u8();
+        return switch (tag) {
+            case 0 -> new Origins(in.string(), in.varint(), in.count());
+            case 1 -> new Matching(in.bool() ? ThreadState.read(in) : null, in.string());
+            case 2 -> new Describe(Codec.list(in, ThreadId::read), in.bool());
+            case 3 -> new Locks(in.string(), in.count());
+            case 4 -> new Queues();
+            case 5 -> new Measure();
+            case 6 -> new Interrupt(ThreadId.read(in));
+            default -> throw new IllegalArgumentException("unknown query " + tag);
+        };
+    }
+
+    /** One {@link Births} row, of the live threads that began on the member and whose name contains the text. */
+    record Origins(String name, long minAgeMillis, int limit) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(0).string(name).varint(minAgeMillis).varint(limit);
+        }
+    }
+
+    /**
+     * A {@link ThreadId} for each thread that is in the state on the member, or, given a text in place of a state, that
+     * runs in, holds or awaits an object whose name contains it. With neither, for each thread that is there at all.
+     */
+    record Matching(@Nullable ThreadState state, String object) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(1).bool(state != null);
+            if (state != null) {
+                state.write(out);
+            }
+            out.string(object);
+        }
+    }
+
+    /** A {@link Presence} for each of the threads that the member has a part of. */
+    record Describe(List<ThreadId> threads, boolean withStack) implements Query {
+        @Override
+        public void write(Out out) {
+            Codec.list(out.u8(2), threads);
+            out.bool(withStack);
+        }
+    }
+
+    /** A {@link LockState} for each of the most wanted monitors whose name contains the text. */
+    record Locks(String object, int limit) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(3).string(object).varint(limit);
+        }
+    }
+
+    /** A {@link Queued} for each live thread that queues behind a live holder. */
+    record Queues() implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(4);
+        }
+    }
+
+    /** One {@link Vitals} row. */
+    record Measure() implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(5);
+        }
+    }
+
+    /** The member interrupts the thread. The one row, its ID, comes once that is raised or the thread is over. */
+    record Interrupt(ThreadId thread) implements Query {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(6));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.weft.inspect;
+
+import dev.weft.membership.Codec;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.List;
+
+/**
+ * A member's measurements.
+ *
+ * @param values one for each {@link Metric}
+ * @param calls a sample of calls, from arrival to return, with whatever they called and waited for
+ * @param threads every started thread, from start to end
+ * @param lockWaits every stay in a monitor's queue that ended with the monitor
+ */
+public record Vitals(List<Long> values, Histogram calls, Histogram threads, Histogram lockWaits, List<Hot> hottest)
+        implements Writable {
+
+    /** An object's estimated load over the last few seconds. */
+    public record Hot(String object, int callsPerSecond, int queuedPerSecond) implements Writable {
+        static Hot read(In in) {
+            return new Hot(in.string(), in.count(), in.count());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.string(object).varint(callsPerSecond).varint(queuedPerSecond);
+        }
+    }
+
+    public static Vitals read(In in) {
+        return new Vitals(
+                Codec.numbers(in),
+                Histogram.read(in),
+                Histogram.read(in),
+                Histogram.read(in),
+                Codec.list(in, Hot::read));
+    }
+
+    /** 0 if the member's release is too old to know it. */
+    public long get(Metric metric) {
+        return metric.ordinal() < values.size() ? values.get(metric.ordinal()) : 0;
+    }
+
+    @Override
+    public void write(Out out) {
+        Codec.numbers(out, values);
+        calls.write(out);
+        threads.write(out);
+        lockWaits.write(out);
+        Codec.list(out, hottest);
+    }
+}

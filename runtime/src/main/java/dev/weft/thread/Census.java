@@ -1,0 +1,275 @@
+package dev.weft.thread;
+
+import dev.weft.inspect.Births;
+import dev.weft.inspect.LockState;
+import dev.weft.inspect.Presence;
+import dev.weft.inspect.Query;
+import dev.weft.inspect.Queued;
+import dev.weft.inspect.ThreadState;
+import dev.weft.inspect.Witness;
+import dev.weft.model.ThreadId;
+import dev.weft.wire.Writable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers tools' questions from a member's threads and monitors. It changes nothing, but for {@link Query.Interrupt}.
+ *
+ * <p>A scan gives the loop back after each few hundred threads. So each row is true of one instant, and two rows need
+ * not be of the same one.
+ */
+public final class Census implements Witness {
+    private static final int SLICE = 512;
+
+    private final ThreadRuntime runtime;
+
+    public Census(ThreadRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    @Override
+    public boolean answer(Query query, Answer answer) {
+        Site site = runtime.site();
+        if (site == null) {
+            return false;
+        }
+        switch (query) {
+            case Query.Origins origins -> origins(site, origins, answer);
+            case Query.Matching matching -> matching(site, matching, answer);
+            case Query.Describe describe -> describe(site, describe, answer);
+            case Query.Locks locks -> locks(site, locks, answer);
+            case Query.Queues _ -> queues(site, answer);
+            case Query.Measure _ -> answerWith(site.meters.read(), answer);
+            case Query.Interrupt(ThreadId thread) -> {
+                var _ = site.interrupts.send(thread).thenRun(() -> answerWith(thread, answer));
+            }
+        }
+        return true;
+    }
+
+    private static void answerWith(Writable row, Answer answer) {
+        answer.add(row);
+        answer.end();
+    }
+
+    /** Strands are in order of arrival, so the first that match are the oldest. */
+    private static void origins(Site site, Query.Origins query, Answer answer) {
+        List<Births.Birth> oldest = new ArrayList<>();
+        int[] count = {0};
+        Consumer<Strand> visit = strand -> {
+            Births.Birth birth = birth(strand);
+            if (birth != null
+                    && birth.ageMillis() >= query.minAgeMillis()
+                    && birth.name().contains(query.name())
+                    && count[0]++ < query.limit()) {
+                oldest.add(birth);
+            }
+        };
+        scan(site, visit, () -> answerWith(new Births(count[0], oldest), answer));
+    }
+
+    private static void matching(Site site, Query.Matching query, Answer answer) {
+        Consumer<Strand> visit = strand -> {
+            if ((query.state() == null || query.state() == state(strand))
+                    && (query.object().isEmpty() || touches(strand, query.object()))) {
+                answer.add(strand.id);
+            }
+        };
+        scan(site, visit, answer::end);
+    }
+
+    private static void describe(Site site, Query.Describe query, Answer answer) {
+        Consumer<ThreadId> visit = thread -> {
+            Strand strand = site.strands.get(thread);
+            if (strand != null) {
+                answer.add(presence(strand, query.withStack()));
+            }
+        };
+        inSlices(site, query.threads().iterator(), visit, answer::end);
+    }
+
+    private static void queues(Site site, Answer answer) {
+        Consumer<Strand> visit = strand -> {
+            Cell cell = strand.awaited;
+            if (cell != null
+                    && state(strand) == ThreadState.BLOCKED
+                    && cell.holder != null
+                    && cell.holder.death == null) {
+                answer.add(new Queued(
+                        strand.id,
+                        cell.ref.toString(),
+                        cell.holder.id,
+                        strand.awaitingSinceNanos,
+                        awaitedMillis(strand)));
+            }
+        };
+        scan(site, visit, answer::end);
+    }
+
+    private static void locks(Site site, Query.Locks query, Answer answer) {
+        record Rank(Cell cell, boolean dead, int queued, int waiting) {}
+        Comparator<Rank> order =
+                Comparator.comparing(Rank::dead).thenComparingInt(Rank::queued).thenComparingInt(Rank::waiting);
+        PriorityQueue<Rank> best = new PriorityQueue<>(order);
+        Set<Cell> kept = new HashSet<>();
+        Consumer<Cell> consider = cell -> {
+            Rank rank = new Rank(
+                    cell, isHeldByDead(cell), cell.queue.size(), waiters(cell).size());
+            if ((best.size() < query.limit() || (!best.isEmpty() && order.compare(rank, best.element()) > 0))
+                    && isNamed(cell, query.object())
+                    && kept.add(cell)) {
+                best.add(rank);
+                if (best.size() > query.limit()) {
+                    kept.remove(best.remove().cell());
+                }
+            }
+        };
+        Consumer<Strand> visit = strand -> {
+            for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+                consider.accept(cell);
+            }
+            if (strand.awaited != null) {
+                consider.accept(strand.awaited);
+            }
+        };
+        Consumer<Rank> report = rank -> {
+            if (rank.cell().holder != null || rank.cell().hasWaiters()) {
+                answer.add(lockState(rank.cell()));
+            }
+        };
+        scan(site, visit, () -> inSlices(site, best.iterator(), report, answer::end));
+    }
+
+    private static LockState lockState(Cell cell) {
+        return new LockState(
+                cell.ref.toString(),
+                cell.holder == null ? null : cell.holder.id,
+                isHeldByDead(cell),
+                cell.queue.size(),
+                cell.queue.isEmpty() ? 0 : awaitedMillis(cell.queue.element()),
+                firstIds(cell.queue),
+                waiters(cell).size(),
+                firstIds(waiters(cell)));
+    }
+
+    private static Presence presence(Strand strand, boolean withStack) {
+        Death death = strand.death;
+        Cell awaited = strand.awaited;
+        Cell current = awaited != null || strand.frame == null ? awaited : strand.frame.cell;
+        List<String> holds = new ArrayList<>();
+        for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+            holds.addFirst(cell.ref.toString());
+        }
+        Set<Long> others = new LinkedHashSet<>();
+        for (int i = 0; i < strand.footprint.size(); i++) {
+            others.add(strand.footprint.member(i));
+        }
+        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+            others.add(call.target);
+        }
+        return new Presence(
+                strand.id,
+                birth(strand),
+                state(strand),
+                death == null ? "" : death.reason,
+                current == null ? "" : current.ref.toString(),
+                awaited == null
+                        ? null
+                        : new Presence.Awaited(
+                                awaited.holder == null ? null : awaited.holder.id, awaitedMillis(strand)),
+                holds,
+                List.copyOf(others),
+                withStack ? Visits.of(strand) : List.of());
+    }
+
+    private static Births.@Nullable Birth birth(Strand strand) {
+        Life life = strand.life;
+        return life == null
+                ? null
+                : new Births.Birth(
+                        strand.id, Objects.requireNonNullElse(life.name, ""), millisSince(strand, life.startNanos));
+    }
+
+    private static ThreadState state(Strand strand) {
+        if (strand.death != null) {
+            return ThreadState.DEAD;
+        } else if (!strand.head || strand.thread == null) {
+            return ThreadState.CALLING;
+        } else if (strand.awaited != null) {
+            return waiters(strand.awaited).contains(strand) ? ThreadState.WAITING : ThreadState.BLOCKED;
+        }
+        return switch (strand.thread.getState()) {
+            case WAITING, TIMED_WAITING -> strand.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;
+            default -> ThreadState.RUNNING;
+        };
+    }
+
+    private static boolean touches(Strand strand, String text) {
+        for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
+            if (isNamed(frame.cell, text)) {
+                return true;
+            }
+        }
+        for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+            if (isNamed(cell, text)) {
+                return true;
+            }
+        }
+        return strand.awaited != null && isNamed(strand.awaited, text);
+    }
+
+    private static boolean isNamed(Cell cell, String text) {
+        return text.isEmpty() || cell.ref.toString().contains(text);
+    }
+
+    private static boolean isHeldByDead(Cell cell) {
+        return cell.holder != null && cell.holder.death != null;
+    }
+
+    private static Set<Strand> waiters(Cell cell) {
+        return cell.waiters == null ? Set.of() : cell.waiters;
+    }
+
+    private static List<ThreadId> firstIds(Collection<Strand> strands) {
+        return strands.stream().limit(LockState.NAMED).map(strand -> strand.id).toList();
+    }
+
+    private static long awaitedMillis(Strand strand) {
+        return millisSince(strand, strand.awaitingSinceNanos);
+    }
+
+    private static long millisSince(Strand strand, long nanos) {
+        return (strand.site.loop.nanoTime() - nanos) / Limits.MILLI;
+    }
+
+    /** Visits the strands that are here now, and still are at their turn. */
+    private static void scan(Site site, Consumer<Strand> visit, Runnable then) {
+        Consumer<Strand> ifPresent = strand -> {
+            if (site.strands.get(strand.id) == strand) {
+                visit.accept(strand);
+            }
+        };
+        inSlices(site, new ArrayList<>(site.strands.values()).iterator(), ifPresent, then);
+    }
+
+    private static <T> void inSlices(Site site, Iterator<T> items, Consumer<T> visit, Runnable then) {
+        for (int left = SLICE; left > 0 && items.hasNext(); left--) {
+            visit.accept(items.next());
+        }
+        if (items.hasNext()) {
+            site.loop.schedule(Limits.MILLI, () -> inSlices(site, items, visit, then));
+        } else {
+            then.run();
+        }
+    }
+}

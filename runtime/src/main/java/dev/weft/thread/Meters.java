@@ -1,0 +1,118 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.inspect.Histogram;
+import dev.weft.inspect.Metric;
+import dev.weft.inspect.Vitals;
+import dev.weft.model.Ref;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Counts what a member does. A call costs two counters; only one in about {@value #SAMPLE} reads the clock. */
+final class Meters {
+    private static final int SAMPLE = 32;
+    private static final int HOTTEST = 10;
+
+    private final Site site;
+    private final Histogram callTimes = new Histogram();
+    private final Histogram threadTimes = new Histogram();
+    private final Histogram queueTimes = new Histogram();
+    private final Tally called;
+    private final Tally contended;
+
+    private long calls;
+    private long lockWaits;
+    private long started;
+    private long ended;
+    private long failed;
+    private long interrupts;
+    private int untilSample = 1;
+
+    Meters(Site site) {
+        this.site = site;
+        called = new Tally(site.loop.nanoTime());
+        contended = new Tally(site.loop.nanoTime());
+    }
+
+    void served(Route route) {
+        if (route.op != Op.INVOKE) {
+            return;
+        }
+        calls++;
+        if (--untilSample == 0) {
+            // Uneven gaps, so that a program's own rhythm does not decide which objects are seen.
+            untilSample = 1 + Math.floorMod(HashCommon.murmurHash3(calls), 2 * SAMPLE - 1);
+            long now = site.loop.nanoTime();
+            callTimes.add(now - route.sinceNanos);
+            called.add(route.ref, now);
+        }
+    }
+
+    /** The strand joins a monitor's queue or its waiters. */
+    void awaits(Strand strand) {
+        strand.awaitingSinceNanos = site.loop.nanoTime();
+    }
+
+    /** The strand found the monitor held. */
+    void contends(Strand strand, Cell cell) {
+        awaits(strand);
+        lockWaits++;
+        contended.add(cell.ref, strand.awaitingSinceNanos);
+    }
+
+    void dequeued(Strand strand) {
+        queueTimes.add(site.loop.nanoTime() - strand.awaitingSinceNanos);
+    }
+
+    void started() {
+        started++;
+    }
+
+    void ended(Life life) {
+        if (!life.ordinary) {
+            ended++;
+            failed += life.thrown() instanceof ThreadFailedError ? 1 : 0;
+            threadTimes.add(site.loop.nanoTime() - life.startNanos);
+        }
+    }
+
+    void interrupted() {
+        interrupts++;
+    }
+
+    /** Shares the live histograms, so it must be written out before the lock is let go. */
+    Vitals read() {
+        long now = site.loop.nanoTime();
+        Set<Ref> hottest = new LinkedHashSet<>(contended.top(HOTTEST, now));
+        hottest.addAll(called.top(HOTTEST, now));
+        return new Vitals(
+                Arrays.stream(Metric.values()).map(this::value).toList(),
+                callTimes,
+                threadTimes,
+                queueTimes,
+                hottest.stream()
+                        .map(ref -> new Vitals.Hot(
+                                ref.toString(), (int) Math.ceil(SAMPLE * called.perSecond(ref, now)), (int)
+                                        Math.ceil(contended.perSecond(ref, now))))
+                        .toList());
+    }
+
+    private long value(Metric metric) {
+        Runtime jvm = Runtime.getRuntime();
+        return switch (metric) {
+            case CALLS -> calls;
+            case LOCK_WAITS -> lockWaits;
+            case THREADS_STARTED -> started;
+            case THREADS_ENDED -> ended;
+            case THREADS_FAILED -> failed;
+            case INTERRUPTS -> interrupts;
+            case THREADS_PRESENT -> site.strands.size();
+            case OBJECTS_IN_HEAP -> site.cells.all().size();
+            case LEASED -> site.membership.leased() ? 1 : 0;
+            case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
+            case HEAP_LIMIT -> jvm.maxMemory();
+        };
+    }
+}

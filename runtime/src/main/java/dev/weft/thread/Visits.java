@@ -1,0 +1,107 @@
+package dev.weft.thread;
+
+import dev.weft.inspect.Presence;
+import dev.weft.model.Ref;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Cuts a strand's Java stack where it enters an object and where it calls another member, and leaves out the runtime's
+ * lines, with those of the JDK that the runtime called. Runs under the lock, so the frames and outcalls stay as they are.
+ */
+final class Visits {
+    private static final String CALL_OUT = Calls.class.getName() + ".callOut";
+
+    /** Each of these runs in a frame of its own. */
+    private static final Set<String> ENTRIES = Set.of(
+            "dev.weft.objects.Bodies.invoke",
+            "dev.weft.objects.Bodies.construct",
+            "dev.weft.objects.Calls$Visit.apply");
+
+    private static final List<String> RUNTIME = Stream.of(
+                    "objects", "thread", "values", "loop", "spi", "cli", "console")
+            .map(name -> "dev.weft." + name + ".")
+            .toList();
+
+    private final List<Presence.Visit> visits = new ArrayList<>();
+    private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+    private final ArrayDeque<Strand.Outcall> outcalls = new ArrayDeque<>();
+    private final Strand strand;
+
+    private final List<String> lines = new ArrayList<>();
+    private String object = "";
+
+    private Visits(Strand strand) {
+        this.strand = strand;
+        for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
+            frames.push(frame);
+        }
+        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+            outcalls.push(call);
+        }
+    }
+
+    /** Outermost first. */
+    static List<Presence.Visit> of(Strand strand) {
+        return strand.thread == null ? List.of() : new Visits(strand).cut(strand.thread.getStackTrace());
+    }
+
+    private List<Presence.Visit> cut(StackTraceElement[] stack) {
+        boolean inApplication = false;
+        String previous = "";
+        for (StackTraceElement element : Arrays.asList(stack).reversed()) {
+            String type = element.getClassName();
+            String method = type + "." + element.getMethodName();
+            if (RUNTIME.stream().anyMatch(type::startsWith)) {
+                inApplication = false;
+                if (method.equals(CALL_OUT) && !outcalls.isEmpty()) {
+                    callOut();
+                } else if (ENTRIES.contains(method) && !method.equals(previous) && !frames.isEmpty()) {
+                    enter(frames.pop().ref()); // a bridge method shows the same name twice
+                }
+            } else {
+                inApplication |= element.getModuleName() == null;
+                if (inApplication && !type.startsWith("jdk.internal.") && !type.equals("java.lang.VirtualThread")) {
+                    lines.addFirst(method + "(" + source(element) + ")");
+                }
+            }
+            previous = method;
+        }
+        while (!outcalls.isEmpty()) {
+            callOut(); // the JVM cuts a very deep stack short
+        }
+        frames.forEach(frame -> enter(frame.ref()));
+        if (strand.head || !lines.isEmpty()) {
+            end(0, Integer.MAX_VALUE);
+        }
+        return visits;
+    }
+
+    private void enter(Ref ref) {
+        if (!object.isEmpty() || !lines.isEmpty()) {
+            end(0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().footprint);
+        }
+        object = ref.toString();
+    }
+
+    private void callOut() {
+        Strand.Outcall call = outcalls.pop();
+        end(call.target, call.footprint);
+    }
+
+    private void end(long callee, int progress) {
+        visits.add(new Presence.Visit(object, List.copyOf(lines), callee, progress));
+        lines.clear();
+        object = "";
+    }
+
+    private static String source(StackTraceElement element) {
+        String file = Objects.requireNonNullElse(element.getFileName(), "Unknown Source");
+        return element.getLineNumber() > 0 ? file + ":" + element.getLineNumber() : file;
+    }
+}

@@ -1,0 +1,232 @@
+package dev.weft.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.local.LocalProcess;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class HttpApiTest {
+    private static TestCluster cluster;
+    private static Web web;
+
+    /** Both the yard's key and the idempotency key of the call under test. */
+    private final String key = fresh();
+
+    @BeforeAll
+    static void start() throws InterruptedException {
+        cluster = TestCluster.start("HttpApiTest", 3);
+        web = Web.start(cluster);
+    }
+
+    @AfterAll
+    static void stop() {
+        web.close();
+        cluster.close();
+    }
+
+    @Test
+    void argumentsAndResultsAreJsonAndSharedObjectsAreTheirKeys() throws Exception {
+        String cargo = "{\"name\":\"<é>\",\"tons\":%s,\"due\":\"2031-02-03\",\"via\":[\"" + key + "\"]}";
+
+        Web.Answer answer = web.call(key, 60, body("split", cargo.formatted("12345678901234567890.20") + ", 2"));
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.field("state")).isEqualTo("succeeded");
+        assertThat(answer.text()).contains("\"result\":" + cargo.formatted("6172839450617283945.10"));
+        assertThat(web.get("v1/calls/" + key)).isEqualTo(answer);
+        assertThat(loads()).isEqualTo(1);
+        assertThat(web.call(fresh(), 60, body("split", cargo.formatted("1") + ", 0"))
+                        .text())
+                .contains("\"threw\"", "java.lang.ArithmeticException");
+    }
+
+    @Test
+    void retriesThatRaceThroughTwoConsolesRunOnce() throws Exception {
+        try (Web second = Web.start(cluster);
+                ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Web.Answer>> answers = new ArrayList<>();
+            for (int i = 0; i < 20; i++) {
+                Web console = i % 2 == 0 ? web : second;
+                answers.add(callers.submit(() -> console.call(key, 60, body("load", ""))));
+            }
+            for (Future<Web.Answer> answer : answers) {
+                assertThat(answer.get().field("result")).as(answer.get().text()).isEqualTo("1");
+            }
+        }
+        assertThat(loads()).isEqualTo(1);
+        assertThat(web.call(key, 0, body("open", "")).status()).isEqualTo(409);
+    }
+
+    @Test
+    void aCallIsFollowedAndCancelledFromAnotherConsole() throws Exception {
+        try (Web second = Web.start(cluster)) {
+            assertThat(web.call(key, 0, body("awaitOpen", "")).status()).isEqualTo(202);
+            assertThat(second.get("v1/calls/" + key).field("state")).isEqualTo("running");
+            assertThat(web.get("v1/threads?name=" + key).json().get("matching").asInt())
+                    .isEqualTo(1);
+
+            assertThat(second.post("v1/calls/" + key + "/cancel?wait=60").field("state"))
+                    .isEqualTo("cancelled");
+            assertThat(web.call(key, 0, body("awaitOpen", "")).field("state")).isEqualTo("cancelled");
+        }
+    }
+
+    @Test
+    void aCallWhoseConsoleDiedIsReportedFailedAndNotRunAgain() throws Exception {
+        try (Web first = Web.start(cluster)) {
+            first.call(key, 0, body("loadWhenOpen", ""));
+            Await.until(this::loads, loads -> loads == 1);
+        }
+        try (Web restarted = Web.start(cluster)) {
+            Web.Answer retry = restarted.call(key, 60, body("loadWhenOpen", ""));
+
+            assertThat(retry.field("state")).isEqualTo("failed");
+            assertThat(retry.field("message")).contains("console-");
+        }
+        assertThat(loads()).isEqualTo(1);
+    }
+
+    @Test
+    void nothingButThePageAndTheHealthChecksIsOpenWithoutTheToken() throws Exception {
+        for (Web stranger : List.of(web.withToken(""), web.withToken(web.token() + "0"))) {
+            assertThat(stranger.call(key, 0, body("load", "")).status()).isEqualTo(401);
+            for (String path : List.of("metrics", "v1/threads", "v1/overview", "v1/calls/" + key, "nowhere")) {
+                assertThat(stranger.get(path).status()).isEqualTo(401);
+            }
+            assertThat(stranger.post("v1/threads/1-1/kill").status()).isEqualTo(401);
+            for (String path : List.of("", "healthz", "readyz")) {
+                assertThat(stranger.get(path).status()).isEqualTo(200);
+            }
+        }
+        assertThat(loads()).isZero();
+    }
+
+    @Test
+    void badRequestsAreRefusedWithTheCauseAndClaimNothing() throws Exception {
+        assertRefused(404, "not exposed", body("reset", ""));
+        assertRefused(404, "not exposed", body("notify", ""));
+        assertRefused(404, "not exposed", "{\"class\":\"java.lang.String\",\"key\":\"k\",\"method\":\"length\"}");
+        assertRefused(400, "takes 1 arguments", body("load", "1"));
+        assertRefused(400, "args[1] is not a int", body("split", "null, 1.5"));
+        assertRefused(400, "args[1] is not a int", body("split", "null, null"));
+        assertRefused(400, "args[0] is not a", body("split", "{\"nmae\":\"x\"}, 1"));
+        assertRefused(400, "as its key", body("split", "{\"via\":[{}]}, 1"));
+        assertRefused(400, "not JSON", "{");
+        assertRefused(400, "wrong shape", "");
+        assertRefused(413, "at most", " ".repeat((1 << 20) + 1));
+        assertThat(web.get("v1/calls/" + key).status()).isEqualTo(404);
+        assertThat(web.post("v1/calls/" + key + "/cancel").status()).isEqualTo(404);
+        assertThat(web.post("v1/calls").field("error")).contains("Idempotency-Key");
+        assertThat(web.get("v1/threads?limit=many").status()).isEqualTo(400);
+        assertThat(web.get("v1/threads?nmae=x").status()).isEqualTo(400);
+        assertThat(web.get("v1/threads/1-1/kill").status()).isEqualTo(405);
+    }
+
+    @Test
+    void metricsCountCalls() throws Exception {
+        double before = total("weft_calls_total");
+        loads();
+
+        assertThat(total("weft_calls_total") - before)
+                .as("the claim, the call and the outcome")
+                .isGreaterThanOrEqualTo(3);
+        assertThat(total("weft_thread_seconds_count")).isPositive();
+        assertThat(web.get("metrics").text())
+                .contains(
+                        "weft_member_up{member=\"node-1\",role=\"node\"} 1",
+                        "# TYPE weft_call_seconds histogram",
+                        "weft_cluster_ready ");
+    }
+
+    @Test
+    void offLoopbackItServesTlsWithTheClustersCertificate() throws Exception {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        trusted.setCertificateEntry(
+                "weft", cluster.local().config().credentials().authority());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(trusted);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        Path dir = cluster.dir();
+        try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
+                Web everywhere = Web.start(cluster, "--listen=0.0.0.0:0");
+                Web chosen = Web.start(
+                        cluster,
+                        "--listen=127.0.0.1:0",
+                        "--cert=" + dir.resolve("member.pem"),
+                        "--key=" + dir.resolve("member.key"))) {
+            for (Web secure : List.of(everywhere, chosen)) {
+                URI health = URI.create(secure.url().replace("0.0.0.0", "127.0.0.1") + "healthz");
+
+                assertThat(health).hasScheme("https");
+                assertThat(client.send(HttpRequest.newBuilder(health).build(), HttpResponse.BodyHandlers.ofString())
+                                .body())
+                        .isEqualTo("ok\n");
+            }
+        }
+    }
+
+    @Test
+    void aLocalClustersConsoleIsListedApartFromItsProcesses() throws Exception {
+        LocalProcess console = cluster.local().startConsole();
+        String status = Command.weft("cluster", "status", "--json", "--dir", cluster.dir())
+                .awaitSuccess();
+
+        Web.Answer listed = new Web.Answer(0, status);
+        assertThat(listed.json().get("processes"))
+                .extracting(entry -> entry.get("role").asString())
+                .containsOnly("node", "controller");
+        assertThat(listed.json().get("console").get("pid").asLong()).isEqualTo(console.pid());
+        assertThat(new Web(null, listed.json().get("console").get("url").asString(), "")
+                        .get("readyz")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    private void assertRefused(int status, String words, String body) throws Exception {
+        Web.Answer answer = web.call(key, 0, body);
+        assertThat(answer.field("error")).contains(words);
+        assertThat(answer.status()).isEqualTo(status);
+    }
+
+    private String body(String method, String args) {
+        return "{\"class\": \"%s\", \"key\": \"%s\", \"method\": \"%s\", \"args\": [%s]}"
+                .formatted(Yard.class.getName(), key, method, args);
+    }
+
+    private int loads() throws Exception {
+        return web.call(fresh(), 60, body("loads", "")).json().get("result").asInt();
+    }
+
+    private static double total(String metric) throws Exception {
+        return web.get("metrics")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(metric + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    private static String fresh() {
+        return UUID.randomUUID().toString();
+    }
+}

@@ -1,0 +1,271 @@
+package dev.weft.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.weft.inspect.ThreadState;
+import dev.weft.model.ThreadId;
+import dev.weft.survey.Coverage;
+import dev.weft.survey.Deadlocks;
+import dev.weft.survey.LockList;
+import dev.weft.survey.StitchedStack;
+import dev.weft.survey.Survey;
+import dev.weft.survey.Surveyor;
+import dev.weft.survey.ThreadList;
+import dev.weft.survey.ThreadSummary;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class InspectionTest {
+    private static final String YARD = Yard.class.getName();
+
+    private static TestCluster cluster;
+    private static Surveyor surveyor;
+
+    @BeforeAll
+    static void start() throws InterruptedException {
+        cluster = TestCluster.start("InspectionTest", 4);
+        surveyor = new Surveyor(cluster.local().config());
+    }
+
+    @BeforeEach
+    void mend() throws Exception {
+        cluster.mend();
+        Await.until(() -> threads("", null, ""), list -> list.coverage().complete() && list.matching() == 0);
+    }
+
+    @AfterAll
+    static void stop() {
+        surveyor.close();
+        cluster.close();
+    }
+
+    @Test
+    void aStackRunsThroughEveryNodeAndBackWithoutTheRuntime() throws Exception {
+        try (Scene scene = waitingChain("tour")) {
+            StitchedStack stack = stack(surveyor.begin(), scene);
+            List<String> nodes = scene.nodes();
+
+            assertThat(stack.path().subList(1, stack.path().size()))
+                    .extracting(StitchedStack.Step::member, StitchedStack.Step::locked, InspectionTest::methods)
+                    .containsExactly(
+                            tuple(nodes.get(0), true, List.of(YARD + ".relay")),
+                            tuple(nodes.get(1), true, List.of(YARD + ".relay")),
+                            tuple(nodes.get(0), true, List.of(YARD + ".relay")),
+                            tuple(nodes.get(2), false, List.of(YARD + ".awaitOpen")));
+            assertThat(methods(stack.path().getFirst())).isNotEmpty().allMatch(line -> line.contains("Scenes.lambda"));
+            assertThat(stack.thread().holds())
+                    .extracting(ThreadSummary.Hold::member)
+                    .containsExactlyInAnyOrder(nodes.get(0), nodes.get(1));
+            assertThat(weft("stack", scene.thread()).awaitSuccess())
+                    .contains(
+                            "\"tour\" is waiting",
+                            "It has waited on " + YARD + "[tour/",
+                            "at " + YARD + ".awaitOpen(Yard.java:");
+        }
+    }
+
+    @Test
+    void threadsAreFilteredByNameAgeStateAndObject() throws Exception {
+        try (Scene older = waitingChain("older");
+                Scene newer = waitingChain("newer\u001b[2J")) {
+            assertThat(ids(threads("ew", null, ""))).containsExactly(newer.thread());
+            assertThat(ids(threads("", ThreadState.WAITING, ""))).containsExactly(older.thread(), newer.thread());
+            assertThat(ids(threads("", ThreadState.BLOCKED, ""))).isEmpty();
+            assertThat(ids(threads("", ThreadState.WAITING, "Yard[older/"))).containsExactly(older.thread());
+            assertThat(json("threads", "--older-than", "1h").get("matching").asInt())
+                    .isZero();
+
+            JsonNode oldest = json("threads", "--state", "waiting", "--older-than", "1ms", "--limit", 1);
+            assertThat(oldest.get("matching").asInt()).isEqualTo(2);
+            assertThat(oldest.get("threads"))
+                    .extracting(thread -> thread.get("name").asString())
+                    .containsExactly("older");
+            assertThat(weft("threads").awaitSuccess()).contains("newer?[2J").doesNotContain("\u001b");
+        }
+    }
+
+    @Test
+    void anInterruptReachesTheHead() throws Exception {
+        try (Scene scene = waitingChain("cancel")) {
+            assertThat(json("interrupt", scene.thread()).get("outcome").asString())
+                    .isEqualTo("raised");
+
+            assertThat(scene.client().awaitLine(scene.thread() + " threw")).contains("InterruptedException");
+            assertRefused("there is no live thread " + scene.thread(), "stack", scene.thread());
+        }
+    }
+
+    @Test
+    void aCycleThroughThreeNodesIsFoundAndAKillBreaksIt() throws Exception {
+        try (Scene scene = Scene.play(cluster, "deadlock", "swap")) {
+            Await.until(
+                    () -> threads("swap", ThreadState.BLOCKED, "").matching() == 4
+                            && !deadlocks().isEmpty(),
+                    yes -> yes);
+            List<String> ids = scene.threads();
+
+            Deadlocks.Deadlock found = deadlocks().getFirst();
+            assertThat(found.cycle())
+                    .extracting(Deadlocks.Link::thread, Deadlocks.Link::member, Deadlocks.Link::holder)
+                    .containsExactlyInAnyOrder(
+                            tuple(ids.get(0), scene.nodes().get(1), ids.get(1)),
+                            tuple(ids.get(1), scene.nodes().get(2), ids.get(2)),
+                            tuple(ids.get(2), scene.nodes().get(0), ids.get(0)));
+            assertThat(weft("deadlocks").awaitSuccess()).contains("Deadlock of 3 threads, with 1 more", "weft kill ");
+            LockList.Lock mostWanted =
+                    LockList.of(surveyor.begin(), "", 20).locks().getFirst();
+            assertThat(mostWanted.holder()).isEqualTo(ids.get(0));
+            assertThat(mostWanted.queue()).containsExactlyInAnyOrder(ids.get(2), ids.get(3));
+            assertThat(weft("stack", ids.get(0)).awaitSuccess()).contains("behind thread " + ids.get(1));
+
+            assertThat(weft("kill", ids.get(0)).awaitSuccess()).contains("dead and fenced");
+
+            assertThat(scene.client().awaitLine(ids.get(0) + " threw")).contains("ThreadFailedError", "an operator");
+            for (String survivor : ids.subList(1, 4)) {
+                scene.client().awaitLine(survivor + " returned");
+            }
+            assertThat(json("deadlocks").get("deadlocks")).isEmpty();
+        }
+    }
+
+    @Test
+    void busyLocksShowAsHotAndNeverAsADeadlock() throws Exception {
+        try (Scene scene = Scene.play(cluster, "churn", "busy")) {
+            for (int i = 0; i < 200; i++) {
+                assertThat(deadlocks()).isEmpty();
+                assertThat(stack(surveyor.begin(), scene).thread().name()).isEqualTo("busy");
+            }
+            LockList.Hot hottest = Await.until(
+                            () -> LockList.of(surveyor.begin(), "busy/", 20).hottest(), hot -> !hot.isEmpty())
+                    .getFirst();
+            assertThat(hottest.member()).isEqualTo(scene.nodes().getFirst());
+            assertThat(hottest.queuedPerSecond()).isPositive();
+            assertThat(scene.client().output()).doesNotContain("threw");
+        }
+    }
+
+    @Test
+    void aKilledThreadThatIsStuckInLibraryCodeVisiblyKeepsItsLocks() throws Exception {
+        try (Scene scene = Scene.play(cluster, "hang", "hung")) {
+            Await.until(() -> threads("hung", ThreadState.PARKED, ""), list -> list.matching() == 1);
+
+            Command kill = weft("kill", scene.thread());
+            assertThat(kill.awaitExit()).isEqualTo(3);
+            assertThat(kill.output()).contains("stuck in library code");
+            assertThat(weft("locks").awaitSuccess())
+                    .contains(
+                            scene.thread() + " (dead)",
+                            "on " + scene.nodes().get(0) + ".",
+                            "on " + scene.nodes().get(1) + ".");
+            assertThat(weft("stack", scene.thread()).awaitSuccess())
+                    .contains("is dead", "CompletableFuture.join", YARD + ".hang");
+        } finally {
+            for (LockList.Lock lock : LockList.of(surveyor.begin(), "hung/", 20).locks()) {
+                cluster.local().kill(lock.member()); // only a restart ends it
+            }
+        }
+    }
+
+    /** The survey begins before the fault, so that the node is surely asked. */
+    @Test
+    void aFrozenNodeLeavesAGapThatTheAnswerNames() throws Exception {
+        try (Scene scene = waitingChain("frozen")) {
+            String frozen = scene.nodes().get(1);
+            Survey survey = surveyor.begin();
+            cluster.local().pause(frozen);
+
+            StitchedStack stack = stack(survey, scene);
+
+            assertThat(stack.coverage().complete()).isFalse();
+            assertThat(stack.coverage().missing())
+                    .extracting(Coverage.Gap::member)
+                    .containsExactly(frozen);
+            assertThat(stack.path())
+                    .filteredOn(StitchedStack.Step::missing)
+                    .extracting(StitchedStack.Step::member)
+                    .containsExactly(frozen);
+            assertThat(stack.path().getLast().member())
+                    .isIn(scene.nodes().get(0), scene.nodes().get(2), frozen);
+            Command threads = weft("threads");
+            assertThat(threads.awaitExit()).isIn(0, 3);
+            assertThat(threads.output()).containsPattern(frozen + " is (missing|down)");
+        }
+    }
+
+    @Test
+    void applicationLogsCarryTheThreadsId() throws Exception {
+        try (Scene scene = Scene.play(cluster, "log", "logged")) {
+            scene.client().awaitLine(scene.thread() + " returned");
+
+            assertThat(Files.readAllLines(
+                            cluster.local().process(scene.nodes().getFirst()).log()))
+                    .anyMatch(line ->
+                            line.contains("[weft-" + scene.thread() + "]") && line.endsWith("the application's"));
+        }
+    }
+
+    @Test
+    void badInputIsRefusedWithTheFix() throws Exception {
+        assertRefused("a thread ID looks like", "stack", "plan");
+        assertRefused("there is no live thread", "kill", "999999-1");
+        assertRefused("such as 500ms", "threads", "--older-than", "5");
+        assertRefused("is not a state", "threads", "--state", "asleep");
+        assertRefused("the limit takes 1 to", "locks", "--limit", "0");
+    }
+
+    private static Scene waitingChain(String name) throws Exception {
+        Scene scene = Scene.play(cluster, "chain", name);
+        Await.until(() -> threads(name, ThreadState.WAITING, ""), list -> list.matching() == 1);
+        return scene;
+    }
+
+    private static StitchedStack stack(Survey survey, Scene scene) throws InterruptedException {
+        return StitchedStack.of(survey, ThreadId.parse(scene.thread()));
+    }
+
+    private static List<String> methods(StitchedStack.Step step) {
+        return step.lines().stream()
+                .map(line -> line.substring(0, line.indexOf('(')))
+                .toList();
+    }
+
+    private static ThreadList threads(String name, ThreadState state, String object) throws InterruptedException {
+        return ThreadList.of(surveyor.begin(), new ThreadList.Filter(name, 0, state, object, 50));
+    }
+
+    private static List<String> ids(ThreadList list) {
+        return list.threads().stream().map(ThreadSummary::id).toList();
+    }
+
+    private static List<Deadlocks.Deadlock> deadlocks() throws InterruptedException {
+        return Deadlocks.of(surveyor.begin()).deadlocks();
+    }
+
+    private static Command weft(Object... args) {
+        return Command.weft(Stream.concat(Stream.of(args), Stream.of("--dir", cluster.dir()))
+                .toArray());
+    }
+
+    private static JsonNode json(Object... args) throws InterruptedException {
+        return JsonMapper.shared()
+                .readTree(
+                        weft(Stream.concat(Stream.of(args), Stream.of("--json")).toArray())
+                                .awaitSuccess());
+    }
+
+    private static void assertRefused(String words, Object... args) throws InterruptedException {
+        Command command = weft(args);
+        assertThat(command.awaitExit()).isEqualTo(1);
+        assertThat(command.output()).contains(words).hasLineCount(1);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.weft.tests.operations;
+
+import dev.weft.LogicalThread;
+import dev.weft.Weft;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+
+/** A client that puts threads into the state that its first argument names, says so, and reports how they end. */
+public final class Scenes {
+    static final String SET = "set: ";
+
+    private static final List<LogicalThread<?>> THREADS = new ArrayList<>();
+
+    private Scenes() {}
+
+    private interface Work {
+        void run() throws Exception;
+    }
+
+    /** The second argument is the threads' name, and starts the keys. */
+    public static void main(String[] args) throws Exception {
+        String name = args[1];
+        List<Yard> yards = Yard.apart(name + "/", 3);
+        Yard a = yards.get(0);
+        Yard b = yards.get(1);
+        Yard c = yards.get(2);
+        switch (args[0]) {
+            case "chain" -> start(name, () -> a.relay(List.of(b, a), c));
+            case "hang" ->
+                start(name, () -> {
+                    synchronized (a) {
+                        b.hang();
+                    }
+                });
+            case "deadlock" -> {
+                Yard meeting = Weft.get(Yard.class, name + "/meeting");
+                start(name, () -> a.swap(meeting, 3, b));
+                start(name, () -> b.swap(meeting, 3, c));
+                start(name, () -> c.swap(meeting, 3, a));
+                while (meeting.loads() < 3) {
+                    Thread.sleep(10);
+                }
+                start(name + " behind", a::load);
+            }
+            case "churn" -> {
+                for (int i = 0; i < 24; i++) {
+                    start(name, () -> churn(yards));
+                }
+            }
+            case "log" -> start(name, () -> a.log("a line of the application's"));
+            default -> throw new IllegalArgumentException(args[0]);
+        }
+        System.out.println(SET + yards.stream().map(Yard::node).collect(Collectors.joining(" ")) + " "
+                + THREADS.stream().map(LogicalThread::id).collect(Collectors.joining(" ")));
+        THREADS.forEach(thread -> Thread.ofVirtual().start(() -> report(thread)));
+        Thread.currentThread().join();
+    }
+
+    /** Takes one lock at a time, so that no deadlock is possible, though each thread often queues behind each other. */
+    private static void churn(List<Yard> yards) throws InterruptedException {
+        for (int i = 0; ; i++) {
+            synchronized (yards.get(i % yards.size())) {
+                Thread.sleep(1);
+            }
+            yards.getFirst().load();
+        }
+    }
+
+    private static void start(String name, Work work) {
+        THREADS.add(Weft.start(name, () -> {
+            work.run();
+            return null;
+        }));
+    }
+
+    private static void report(LogicalThread<?> thread) {
+        try {
+            thread.join();
+            System.out.println(thread.id() + " returned");
+        } catch (ExecutionException | InterruptedException e) {
+            System.out.println(thread.id() + " threw " + e.getCause());
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.weft.tests.operations;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.Installation;
+import dev.weft.local.Role;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A running {@code weft console}, and requests to it. */
+record Web(Command process, String url, String token) implements AutoCloseable {
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    record Answer(int status, String text) {
+        JsonNode json() {
+            return JsonMapper.shared().readTree(text);
+        }
+
+        String field(String name) {
+            return json().path(name).asString();
+        }
+    }
+
+    static Web start(TestCluster cluster, String... options) throws InterruptedException {
+        List<String> args = new ArrayList<>(List.of("console", "--dir=" + cluster.dir(), "--app=" + TestCluster.APP));
+        args.addAll(options.length == 0 ? List.of("--listen=127.0.0.1:0") : List.of(options));
+        Command process = Command.start(Installation.current().command(Role.CONSOLE, List.of(), args));
+        String line = process.awaitLine("; open ");
+        return new Web(process, line.substring(line.lastIndexOf(' ') + 1), ClusterConfig.loadHttpToken(cluster.dir()));
+    }
+
+    Web withToken(String other) {
+        return new Web(process, url, other);
+    }
+
+    Answer get(String path) throws IOException, InterruptedException {
+        return send(request(path));
+    }
+
+    Answer post(String path) throws IOException, InterruptedException {
+        return send(request(path).POST(HttpRequest.BodyPublishers.noBody()));
+    }
+
+    Answer call(String idempotencyKey, int waitSeconds, String body) throws IOException, InterruptedException {
+        return send(request("v1/calls?wait=" + waitSeconds)
+                .header("Idempotency-Key", idempotencyKey)
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
+        return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
+    }
+
+    private static Answer send(HttpRequest.Builder request) throws IOException, InterruptedException {
+        HttpResponse<String> response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        return new Answer(response.statusCode(), response.body());
+    }
+
+    @Override
+    public void close() {
+        process.close();
+    }
+}

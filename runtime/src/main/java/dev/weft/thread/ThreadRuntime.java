@@ -206,11 +206,11 @@ public final class ThreadRuntime implements Threads {
             }
         }
         Thread thread = Thread.currentThread();
-        long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
+        long deadline = loop.nanoTime() + Limits.REJOIN_NANOS;
         boolean interrupted = false;
         try (var _ = loop.lock()) {
             awaitingSite.add(thread);
-            loop.schedule(Limits.PATIENCE_NANOS, () -> LockSupport.unpark(thread));
+            loop.schedule(Limits.REJOIN_NANOS, () -> LockSupport.unpark(thread));
         }
         try {
             while (true) {

@@ -102,7 +102,9 @@ final class ThreadRules {
     }
 
     private void probed(Operation op) {
-        long took = op.to() - awakeSince(op.client(), op.from(), op.to());
+        long from = awakeSince(op.client(), op.from(), op.to());
+        // An error is due 5 s after the call. A call that succeeds may have waited out one fault and then another.
+        long took = op.failed() ? op.to() - from : timeline.longestWithoutNewFault(from, op.to());
         if (op.failed() || took > FAILURE_LIMIT) {
             verdict.checkTime(Rule.P6, took, FAILURE_LIMIT, op::toString);
         }

@@ -149,6 +149,22 @@ class JudgeTest {
     }
 
     @Test
+    void letsACallWaitOutTwoFaultsInTurn() throws IOException {
+        fault(0, 3_000, "killed node-2");
+        fault(3_500, 9_000, "killed node-3");
+        op(Kind.PROBE, 100, 6_000, _ -> List.of());
+        assertBroken();
+    }
+
+    @Test
+    void catchesALateErrorHoweverManyFaultsOverlap() throws IOException {
+        fault(0, 3_000, "killed node-2");
+        fault(3_500, 9_000, "killed node-3");
+        op(Kind.PROBE, 100, 6_000, Outcome.FAILED, _ -> List.of());
+        assertBroken(Rule.P6);
+    }
+
+    @Test
     void timesAFrozenCallerFromWhenItThaws() throws IOException {
         fault(1_000, 9_000, "paused client-1");
         op(Kind.WAIT, 0, 9_100, Outcome.FAILED, op -> List.of(parkedOn(op, "node-2")));

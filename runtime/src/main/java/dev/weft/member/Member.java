@@ -132,6 +132,11 @@ public final class Member implements AutoCloseable {
         return refusal.join();
     }
 
+    /** For the tools that read, restore and drain a cluster. */
+    public ThreadRuntime threads() {
+        return threads;
+    }
+
     /** Leaves the cluster. Threads that are still inside shared calls or monitors fail. */
     @Override
     public void close() {

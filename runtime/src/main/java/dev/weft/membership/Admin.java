@@ -86,6 +86,14 @@ public final class Admin implements AutoCloseable {
         ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(fence), ""), limit);
     }
 
+    /**
+     * Numbers all members and terms from now on well above those of an earlier cluster, so that none of its thread IDs
+     * and fencing tokens comes up again. Every member may be evicted for that, and joins again.
+     */
+    public void goOnFrom(long epoch, int term, Duration limit) {
+        ask(new Ask(Verb.GO_ON_FROM, epoch + " " + term, ""), limit);
+    }
+
     /** Declares the thread dead. Its locks are freed once it is fenced. */
     public void condemn(ThreadId thread, String reason, Duration limit) {
         ask(new Ask(Verb.CONDEMN, thread.toString(), reason), limit);

@@ -152,7 +152,8 @@ public sealed interface ToController extends Writable {
             UNDRAIN,
             EVICT,
             ACCEPT_DATA_LOSS,
-            CONDEMN;
+            CONDEMN,
+            GO_ON_FROM;
 
             static Verb of(int ordinal) {
                 if (ordinal >= values().length) {

@@ -183,6 +183,12 @@ public final class Entry {
         return next;
     }
 
+    Entry brokenOffAbove(int floor) {
+        Entry next = copy();
+        next.term = Math.max(term, floor);
+        return next.brokenOff();
+    }
+
     /** Goes on above what a node remembers. */
     Entry reminded(History.Line line, IntList itsVoters) {
         Entry next = copy();

@@ -172,6 +172,15 @@ public final class Placer {
         return entry.target().isEmpty() ? entry : entry.withVoters(entry.target());
     }
 
+    /** Breaks off each shard that is not yet in a later term than that, and goes on in one. */
+    public void goOnAbove(int term) {
+        for (int shard = 0; shard < entries.length; shard++) {
+            if (entries[shard].term() <= term) {
+                set(shard, entries[shard].brokenOffAbove(term));
+            }
+        }
+    }
+
     /** Starts or ends the moving of all copies off a node. It lasts across the node's restarts. False if it is unknown. */
     public boolean drain(String name, boolean on) {
         Integer id = byName.get(name);

@@ -124,6 +124,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public boolean isEmpty(int shard) {
+        return served(shard).copy().size() == 0;
+    }
+
+    @Override
     public void listen(Listener listener) {
         site.listen(listener);
     }

@@ -36,6 +36,8 @@ public interface Shards {
     /** Every ref in the shard that starts with the prefix. */
     List<Ref> refs(int shard, byte[] prefix);
 
+    boolean isEmpty(int shard);
+
     void listen(Listener listener);
 
     /** Never called from inside one of the methods above. */

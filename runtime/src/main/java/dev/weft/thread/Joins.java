@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.Message.AskBusy;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
 import dev.weft.thread.Message.Unjoin;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** This member's open questions to the origins of other threads. */
@@ -25,13 +27,22 @@ final class Joins {
     }
 
     Query ask(ThreadId thread, boolean probe) {
+        return ask(thread, probe, number -> new Join(number, thread, probe));
+    }
+
+    /** A member that is gone is not busy. */
+    Query askBusy(long member) {
+        return ask(new ThreadId(member, 0), true, AskBusy::new);
+    }
+
+    private Query ask(ThreadId thread, boolean probe, LongFunction<Message> question) {
         Query query = new Query(++lastNumber, thread, probe, new CompletableFuture<>());
         if (site.isGone(thread.origin())) {
             query.reply.complete(originGone(query));
         } else {
             open.put(query.number, query);
             site.expect(thread.origin(), 1);
-            site.send(thread.origin(), new Join(query.number, thread, probe));
+            site.send(thread.origin(), question.apply(query.number));
         }
         return query;
     }

@@ -125,8 +125,8 @@ final class Loans {
                             site.cells.open(write.ref(), shard), site.shards().written(shard));
                     site.wakeStalled();
                 }
-            } else if (current && !site.shards().congested(shard)) {
-                stamp = site.shards().write(shard, write.ref(), write.value());
+            } else if (current && site.takesWrites(shard)) {
+                stamp = site.write(shard, write.ref(), write.value());
             }
         }
         site.send(from, new LoanWritten(write.request(), stamp));

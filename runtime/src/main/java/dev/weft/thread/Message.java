@@ -34,6 +34,7 @@ sealed interface Message extends Writable {
             case 10 -> new TellSaved(Baggage.readNumbers(in));
             case 11 -> new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
             case 12 -> new LoanWritten(in.varint(), in.varint());
+            case 13 -> new AskBusy(in.varint());
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -160,6 +161,14 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             out.u8(12).varint(request).varint(stamp);
+        }
+    }
+
+    /** Asks whether a thread would fail if the receiver left. {@link Joined} answers. */
+    record AskBusy(long query) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(13).varint(query);
         }
     }
 }

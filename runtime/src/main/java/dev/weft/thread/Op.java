@@ -11,10 +11,20 @@ enum Op {
     TOKEN,
     EXISTS,
     DELETE,
-    /** Lists one shard's objects of a class. The ref's key is the shard's number. */
-    LIST;
+    /** Lists one shard's objects of a class. From here on, the ref's key is a shard's number. */
+    LIST,
+    IS_EMPTY,
+    /** See {@link Exports} for these three. */
+    CUT,
+    RESUME,
+    EXPORT,
+    IMPORT;
 
     private static final Op[] ALL = values();
+
+    boolean isForShard() {
+        return ordinal() >= LIST.ordinal();
+    }
 
     static Op of(int ordinal) {
         return ALL[ordinal];

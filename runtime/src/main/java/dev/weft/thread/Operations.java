@@ -1,9 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.RefusedError;
-import dev.weft.model.Ref;
 import dev.weft.wire.In;
-import dev.weft.wire.Out;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -20,7 +18,7 @@ final class Operations {
     Reply run(Strand strand, Op op, Route route, byte[] payload) {
         Cell cell = route.cell;
         if (cell == null) {
-            return list(strand, route);
+            return site.shardOperations.run(strand, op, route, payload);
         }
         try {
             return switch (op) {
@@ -41,7 +39,7 @@ final class Operations {
                 case TOKEN -> Reply.of(Reply.Kind.DONE, site.monitors.token(strand, cell));
                 case EXISTS -> Reply.of(exists(strand, cell));
                 case DELETE -> Reply.of(delete(strand, cell));
-                case LIST -> throw new IllegalStateException("a listing has no cell");
+                default -> throw new IllegalArgumentException(op + " is for a shard");
             };
         } finally {
             try (var _ = site.loop.lock()) {
@@ -226,18 +224,6 @@ final class Operations {
             }
         }
         return !cell.hasWaiters();
-    }
-
-    private Reply list(Strand strand, Route route) {
-        Out out = new Out();
-        try (var _ = site.loop.lock()) {
-            if (!site.serves(route.shard)) {
-                return Reply.of(Reply.Kind.MOVED, 0);
-            }
-            site.shards().refs(route.shard, Ref.prefix(route.ref.type())).forEach(ref -> ref.write(out));
-            strand.deps = strand.deps.union(Deps.of(route.shard, site.shards().written(route.shard)));
-        }
-        return Reply.done(out.toBytes());
     }
 
     /** Carries what a constructor threw, checked or not. */

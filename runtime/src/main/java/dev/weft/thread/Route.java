@@ -17,7 +17,7 @@ final class Route {
     long owner;
     int shard;
 
-    /** If the owner is this member: the cell, with a use counted for the operation. Null for a listing. */
+    /** If the owner is this member: the cell, with a use counted for the operation. Null if that is for a shard. */
     @Nullable
     Cell cell;
 
@@ -63,8 +63,8 @@ final class Route {
         if (map.count() == 0) {
             return 0;
         }
-        shard = op == Op.LIST ? Integer.parseInt(ref.key()) : ref.shard(map.count());
-        if (op != Op.LIST) {
+        shard = op.isForShard() ? Integer.parseInt(ref.key()) : ref.shard(map.count());
+        if (!op.isForShard()) {
             long holder = strand.footprint.holder(ref);
             if (holder != 0 && holder != site.self) {
                 return holder;
@@ -75,7 +75,7 @@ final class Route {
             }
         }
         if (site.serves(shard)) {
-            if (op == Op.LIST) {
+            if (op.isForShard()) {
                 return site.self;
             }
             long borrower = site.loans.borrower(ref);

@@ -216,7 +216,7 @@ final class Saves {
         }
 
         private long send() {
-            if (!cell.borrowed && (!site.serves(cell.shard) || site.shards().congested(cell.shard))) {
+            if (!cell.borrowed && (!site.serves(cell.shard) || !site.takesWrites(cell.shard))) {
                 return 0;
             }
             history = state == null ? null : site.causality.next(cell, state);
@@ -225,7 +225,7 @@ final class Saves {
                 request = site.loans.write(strand, cell, value);
                 return 0;
             }
-            return site.shards().write(cell.shard, cell.ref, value);
+            return site.write(cell.shard, cell.ref, value);
         }
     }
 

@@ -5,8 +5,10 @@ import dev.weft.loop.Attention;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
+import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.replication.Shards;
+import dev.weft.thread.Message.AskBusy;
 import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Dead;
@@ -52,6 +54,8 @@ final class Site {
     final Joins joins = new Joins(this);
     final Causality causality = new Causality(this);
     final Meters meters;
+    final ShardOperations shardOperations = new ShardOperations(this);
+    final Exports exports = new Exports(this);
     final Cells cells;
     final Loans loans;
     final Ledger ledger;
@@ -89,6 +93,23 @@ final class Site {
 
     Shards shards() {
         return Objects.requireNonNull(shards);
+    }
+
+    /** Of a shard that is served here. */
+    boolean takesWrites(int shard) {
+        return !shards().congested(shard) && !exports.holdsWrites();
+    }
+
+    long write(int shard, Ref ref, byte @Nullable [] value) {
+        exports.beforeWrite(shard, ref);
+        return shards().write(shard, ref, value);
+    }
+
+    /** Whether a thread would fail if this member left now. */
+    boolean isBusy() {
+        return loans.isBorrowing()
+                || strands.values().stream()
+                        .anyMatch(strand -> strand.life == null || !strand.life.ordinary || strand.isInside());
     }
 
     boolean isGone(long member) {
@@ -134,6 +155,7 @@ final class Site {
             case Join join -> origin.join(from, join);
             case Unjoin unjoin -> origin.unjoin(from, unjoin);
             case Joined joined -> joins.answered(joined);
+            case AskBusy ask -> send(from, new Joined(ask.query(), Reply.of(isBusy())));
             case LoanWrite write -> loans.written(from, write);
             case LoanWritten written -> loans.answered(written);
         }
@@ -164,6 +186,7 @@ final class Site {
         cells.viewChanged(before.shards(), now.shards());
         fence.viewChanged(now);
         loans.viewChanged();
+        exports.viewChanged();
         interrupts.viewChanged();
         joins.viewChanged();
         wakeStalled();

@@ -164,13 +164,14 @@ public final class ThreadRuntime implements Threads {
                         .noneMatch(strand -> strand.isInside() || strand.held != null || strand.anchors.length > 0);
     }
 
-    /** Whether objects of shards that have moved away are still in use here. Under the lock. */
-    public boolean isBorrowing() {
-        return site != null && site.loans.isBorrowing();
+    /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
+    public boolean isBusy(long member) {
+        awaitViewOf(new ThreadId(member, 0));
+        return awaitAnswer(withSite(site -> site.joins.askBusy(member)).reply()).yes();
     }
 
     /** The calling thread's strand. An ordinary thread that has left its failure behind gets a new one. */
-    private Strand strand() {
+    Strand strand() {
         Strand strand = strands.get();
         if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
             if (++strand.steps > STEPS_BEFORE_PROBE) {
@@ -235,7 +236,7 @@ public final class ThreadRuntime implements Threads {
         }
     }
 
-    private Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
+    Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
         try {
             return strand.site.calls.perform(strand, op, ref, payload);
         } finally {

@@ -62,6 +62,10 @@ final class AdminDesk {
             case UNDRAIN -> new Command.Drain(ask.subject(), false);
             case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
             case ACCEPT_DATA_LOSS -> new Command.AcceptDataLoss(Long.parseLong(ask.subject()));
+            case GO_ON_FROM -> {
+                String[] numbers = ask.subject().split(" ", -1);
+                yield new Command.GoOnFrom(Long.parseLong(numbers[0]), Integer.parseInt(numbers[1]));
+            }
             case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
         };
         if (command == null) {

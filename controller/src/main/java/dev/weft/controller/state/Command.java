@@ -23,6 +23,7 @@ public sealed interface Command extends Writable {
             case 8 -> new Drain(in.string(), in.bool());
             case 9 -> new AcceptDataLoss(in.varint());
             case 10 -> new Receipt(in.i64(), read(in));
+            case 11 -> new GoOnFrom(in.varint(), in.count());
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -106,6 +107,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(9).varint(fenceEpoch);
+        }
+    }
+
+    /** This cluster takes over the objects of one that had reached that epoch and term. */
+    record GoOnFrom(long epoch, int term) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(11).varint(epoch).varint(term);
         }
     }
 

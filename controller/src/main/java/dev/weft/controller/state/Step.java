@@ -22,6 +22,9 @@ final class Step {
     /** How far above the highest epoch known a new history starts: more than a node's record of it can lag. */
     private static final long EPOCH_MARGIN = 16_384;
 
+    /** How often a shard may have changed its primary since a backup, with fencing tokens still rising after a restore. */
+    private static final int TERM_MARGIN = 4_096;
+
     /** Clients that were accused and never came back must not pile up. */
     private static final int ACCUSED_KEPT = 8_192;
 
@@ -85,6 +88,7 @@ final class Step {
                 }
                 state.placer.acceptDataLoss();
             }
+            case Command.GoOnFrom earlier -> goOnFrom(earlier);
             case Command.Receipt receipt -> receipts.put(receipt.id(), apply(receipt.command()));
         }
         return "";
@@ -98,6 +102,13 @@ final class Step {
         used = highestEpoch == 0 ? 0 : highestEpoch + EPOCH_MARGIN;
         mayStillRun.add(ClusterState.EARLIER_ERAS);
         fenced = true;
+    }
+
+    private void goOnFrom(Command.GoOnFrom earlier) {
+        if (state.members.keySet().stream().anyMatch(incarnation -> incarnation < earlier.epoch() + EPOCH_MARGIN)) {
+            forgetEverybody(Math.max(used, earlier.epoch()), "a backup is being restored");
+        }
+        state.placer.goOnAbove(earlier.term() + TERM_MARGIN);
     }
 
     private void admit(ToController.Join join) {

@@ -82,6 +82,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public boolean isEmpty(int shard) {
+        return shards.isEmpty(shard);
+    }
+
+    @Override
     public List<Ref> refs(int shard, byte[] prefix) {
         return shards.refs(shard, prefix);
     }

@@ -1,0 +1,138 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
+import dev.weft.model.SavedState;
+import dev.weft.placement.ShardMap;
+import dev.weft.wire.In;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The whole cluster's saved states, for a tool that is a member. It needs no application class. A method throws {@link
+ * ThreadFailedError} if a failure or a shard's move got in its way, and may then be called again.
+ */
+public final class SavedStates {
+    private static final Executor THREAD_EACH = Thread::startVirtualThread;
+
+    private final ThreadRuntime runtime;
+
+    public SavedStates(ThreadRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    public int shards() {
+        return map().count();
+    }
+
+    public boolean isEmpty() {
+        return IntStream.range(0, shards())
+                .allMatch(shard -> ask(Op.IS_EMPTY, shard, Reply.EMPTY).yes());
+    }
+
+    /** Passes on every object as it was at one moment during the call; see {@link Exports}. One at a time. */
+    public void export(Consumer<SavedState> sink) {
+        cut();
+        for (int shard = 0, shards = shards(); shard < shards; shard++) {
+            byte[] page;
+            do {
+                page = ask(Op.EXPORT, shard, Reply.EMPTY).payload();
+                withoutVoidVersions(SavedState.readAll(page)).forEach(sink);
+            } while (page.length > 0);
+        }
+    }
+
+    /**
+     * Adds a page of one shard's objects, and returns when they are saved. Throws {@link RefusedError} rather than
+     * replace an object.
+     */
+    public void add(int shard, byte[] page) {
+        ask(Op.IMPORT, shard, page);
+    }
+
+    private void cut() {
+        ShardMap map = map();
+        Map<Long, Integer> oneShardOfEachNode = new HashMap<>();
+        IntStream.range(0, map.count()).forEach(shard -> oneShardOfEachNode.putIfAbsent(map.primary(shard), shard));
+        Collection<Integer> shards = oneShardOfEachNode.values();
+        askAtOnce(Op.IS_EMPTY, shards); // so that no write is held back while a connection is made
+        long[] atCut = stamps(askAtOnce(Op.CUT, shards), map.count());
+        long[] atResume = stamps(askAtOnce(Op.RESUME, shards), map.count());
+        if (!Arrays.equals(atCut, atResume) || Arrays.stream(atCut).anyMatch(stamp -> stamp == 0)) {
+            throw new ThreadFailedError("a shard was moving, or a node was slow to answer");
+        }
+    }
+
+    /** By shard; 0 where nobody answered for one, or two nodes did. */
+    private static long[] stamps(List<Reply> replies, int shards) {
+        long[] stamps = new long[shards];
+        int[] answers = new int[shards];
+        for (Reply reply : replies) {
+            for (In in = new In(reply.payload()); in.remaining() > 0; ) {
+                int shard = in.count();
+                long stamp = in.varint();
+                stamps[shard] = ++answers[shard] == 1 ? stamp : 0;
+            }
+        }
+        return stamps;
+    }
+
+    /** Turns stored values into plain states, once the fate of all that they depend on is known. */
+    private List<SavedState> withoutVoidVersions(List<SavedState> stored) {
+        Strand strand = runtime.strand();
+        Ledger ledger = strand.site.ledger;
+        List<History> histories;
+        try (var _ = strand.site.loop.lock()) {
+            histories = stored.stream()
+                    .map(value -> History.decode(value.state(), ledger.unsaved))
+                    .toList();
+        }
+        Deps all = histories.stream().map(History::recorded).reduce(Deps.NONE, Deps::union);
+        Deps.Filter open = (shard, stamp) -> ledger.unsaved.keeps(shard, stamp) && !ledger.lost.keeps(shard, stamp);
+        strand.await(() -> ledger.decided(strand, all.filter(open)));
+        try (var _ = strand.site.loop.lock()) {
+            return IntStream.range(0, stored.size())
+                    .mapToObj(i -> new SavedState(
+                            stored.get(i).ref(),
+                            histories.get(i).without(ledger.lost).state()))
+                    .toList();
+        }
+    }
+
+    private List<Reply> askAtOnce(Op op, Collection<Integer> shards) {
+        List<CompletableFuture<Reply>> replies = shards.stream()
+                .map(shard -> CompletableFuture.supplyAsync(() -> ask(op, shard, Reply.EMPTY), THREAD_EACH))
+                .toList();
+        try {
+            // All of them end first, so that no late one runs into the next attempt.
+            CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof Error error ? error : new AssertionError(e);
+        }
+        return replies.stream().map(CompletableFuture::join).toList();
+    }
+
+    private Reply ask(Op op, int shard, byte[] payload) {
+        Reply reply = runtime.perform(runtime.strand(), op, Ref.of("", Integer.toString(shard)), payload);
+        if (reply.kind() == Reply.Kind.FAILED) {
+            throw new ThreadFailedError(reply.text());
+        }
+        return reply;
+    }
+
+    private ShardMap map() {
+        Site site = runtime.strand().site;
+        try (var _ = site.loop.lock()) {
+            return site.view().shards();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.model.SavedState;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+
+/** Runs each {@link Op} that is for a whole shard, on its primary. */
+final class ShardOperations {
+    private static final Reply ELSEWHERE = Reply.of(Reply.Kind.MOVED, 0);
+
+    private final Site site;
+
+    ShardOperations(Site site) {
+        this.site = site;
+    }
+
+    Reply run(Strand strand, Op op, Route route, byte[] payload) {
+        int shard = route.shard;
+        try (var _ = site.loop.lock()) {
+            if (!site.serves(shard) || !site.membership.leased()) {
+                return ELSEWHERE;
+            }
+            return switch (op) {
+                case LIST -> list(strand, shard, route.ref.type());
+                case IS_EMPTY -> Reply.of(site.shards().isEmpty(shard));
+                case CUT -> site.exports.cut(strand.id.origin());
+                case RESUME -> site.exports.resume(strand.id.origin());
+                case EXPORT -> site.exports.page(strand, shard);
+                case IMPORT -> site.takesWrites(shard) ? add(strand, shard, payload) : ELSEWHERE;
+                default -> throw new IllegalArgumentException(op + " is for one object");
+            };
+        }
+    }
+
+    private Reply list(Strand strand, int shard, String type) {
+        Out out = new Out();
+        site.shards().refs(shard, Ref.prefix(type)).forEach(ref -> ref.write(out));
+        dependOnAll(strand, shard);
+        return Reply.done(out.toBytes());
+    }
+
+    /** Replaces nothing. An object that already has this very state is passed over, so a page can be sent again. */
+    private Reply add(Strand strand, int shard, byte[] page) {
+        for (SavedState added : SavedState.readAll(page)) {
+            Ref ref = added.ref();
+            byte[] value = History.of(added.state()).encode();
+            byte[] present = site.shards().read(shard, ref);
+            if (present == null && site.cells.get(ref) == null && site.loans.borrower(ref) == 0) {
+                site.write(shard, ref, value);
+            } else if (!Arrays.equals(present, value)) {
+                return Reply.of(Reply.Kind.REFUSED, "a client has used " + ref + " meanwhile");
+            }
+        }
+        dependOnAll(strand, shard);
+        return Reply.DONE;
+    }
+
+    private void dependOnAll(Strand strand, int shard) {
+        strand.deps = strand.deps.union(Deps.of(shard, site.shards().written(shard)));
+    }
+}

@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Starts, shows and stops a whole cluster on this machine.",
+        subcommands = RollCommand.class,
         synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommand {
     private record Status(

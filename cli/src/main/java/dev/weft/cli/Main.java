@@ -39,6 +39,9 @@ public final class Main {
             InterventionCommand.Kill.class,
             ConsoleCommand.class,
             DrainCommand.class,
+            CheckAppCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             AcceptDataLossCommand.class,
             NodeCommand.class,
             ControllerCommand.class);

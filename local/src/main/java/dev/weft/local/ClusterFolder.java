@@ -116,19 +116,34 @@ final class ClusterFolder {
     }
 
     List<Path> app(Roster roster) {
-        return IntStream.rangeClosed(1, roster.jars()).mapToObj(this::jar).toList();
+        return jars(appFolder(roster.appVersion()));
     }
 
-    /** Keeps a copy, so that a restarted node runs the same code as the others, whatever was rebuilt meanwhile. */
-    void installApp(List<Path> jars) throws IOException {
-        Path draft = dir.resolve(APP + ".new");
-        Folders.delete(draft);
-        Files.createDirectories(draft);
+    /** The roster's application, and each earlier one that is still kept. */
+    List<List<Path>> apps(Roster roster) {
+        return IntStream.rangeClosed(1, roster.appVersion())
+                .mapToObj(version -> jars(appFolder(version)))
+                .filter(jars -> !jars.isEmpty())
+                .toList();
+    }
+
+    /**
+     * Keeps a copy, so that a restarted node runs the same code as the others, whatever was rebuilt meanwhile. It goes
+     * beside the earlier ones, which running nodes still read, and counts once the returned roster is written.
+     */
+    Roster installApp(Roster roster, List<Path> jars) throws IOException {
+        Roster next = roster.withNextApp();
+        Path copy = appFolder(next.appVersion());
+        Folders.delete(copy);
+        Files.createDirectories(copy);
         for (int i = 0; i < jars.size(); i++) {
-            Folders.copy(jars.get(i), draft.resolve(jar(i + 1).getFileName()));
+            Folders.copy(jars.get(i), jar(copy, i + 1));
         }
-        Folders.delete(dir.resolve(APP));
-        Files.move(draft, dir.resolve(APP));
+        return next;
+    }
+
+    void removeEarlierApps(Roster roster) {
+        IntStream.range(1, roster.appVersion()).mapToObj(this::appFolder).forEach(Folders::delete);
     }
 
     /** Replaces the configuration. If that is cut short, {@link #finishReplacingConfig} completes it. */
@@ -153,8 +168,19 @@ final class ClusterFolder {
         }
     }
 
-    private Path jar(int number) {
-        return dir.resolve(APP).resolve("app-" + number + ".jar");
+    private Path appFolder(int version) {
+        return dir.resolve(APP).resolve(Integer.toString(version));
+    }
+
+    private static List<Path> jars(Path appFolder) {
+        return IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> jar(appFolder, number))
+                .takeWhile(Files::exists)
+                .toList();
+    }
+
+    private static Path jar(Path appFolder, int number) {
+        return appFolder.resolve("app-" + number + ".jar");
     }
 
     private Path rosterFile() {

@@ -158,6 +158,24 @@ public final class LocalCluster implements AutoCloseable {
         return startAll(added, false);
     }
 
+    /** Processes that start from now on run this application. Those that run keep theirs. */
+    public void installApp(List<Path> jars) {
+        folder.locked(() -> {
+            folder.write(folder.installApp(folder.read(), jars));
+            return this;
+        });
+    }
+
+    /** Every application that a node may be running. */
+    public List<List<Path>> installedApps() {
+        return folder.apps(folder.read());
+    }
+
+    /** For when every node runs the newest one. */
+    public void removeEarlierApps() {
+        folder.removeEarlierApps(folder.read());
+    }
+
     /** Sends SIGKILL, and returns when the process is gone. */
     public void kill(String name) throws InterruptedException {
         end(List.of(process(name)), LocalProcess::kill);

@@ -25,13 +25,12 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
             throw new UserError(folder.dir() + " holds a cluster that `weft cluster up` did not make; start its"
                     + " processes with `weft machine`, or choose another folder");
         }
-        Roster roster = new Roster(spec.machines(), spec.app().size(), List.of())
+        Roster roster = new Roster(spec.machines(), 0, List.of())
                 .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports, spec.hosts());
         ClusterConfig config = ClusterConfig.create(roster.controllerAddresses(), spec.nodes());
         folder.write(roster);
         folder.replaceConfig(config);
-        folder.installApp(spec.app());
-        return roster;
+        return folder.installApp(roster, spec.app());
     }
 
     private Roster resume(Roster roster) throws IOException {
@@ -48,13 +47,15 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
             if (!AppCode.load(spec.app())
                     .digest()
                     .equals(AppCode.load(folder.app(roster)).digest())) {
-                throw new UserError("the cluster in " + folder.dir() + " is running other application code; stop it"
-                        + " with `weft cluster down` first");
+                throw new UserError("the cluster in " + folder.dir() + " is running other application code; use"
+                        + " `weft cluster roll`, or stop it with `weft cluster down` first");
             }
             return roster;
         }
-        folder.installApp(spec.app());
-        return onFreePorts(new Roster(roster.machines(), spec.app().size(), roster.entries()));
+        Roster installed = folder.installApp(roster, spec.app());
+        folder.write(installed);
+        folder.removeEarlierApps(installed);
+        return onFreePorts(installed);
     }
 
     /** Whoever has the old ports may be a copy of this cluster, so new ports come with new keys: the two never mix. */

@@ -9,9 +9,9 @@ import java.util.function.UnaryOperator;
  * What a local cluster remembers of itself, in {@code local.json}. It holds no paths, so its folder can move.
  *
  * @param machines as in {@link ClusterSpec}
- * @param jars how many the application has
+ * @param appVersion which copy of the application processes start from
  */
-record Roster(int machines, int jars, List<Entry> entries) {
+record Roster(int machines, int appVersion, List<Entry> entries) {
     static final int CONTROLLERS = 3;
 
     /** One process. Its pid is 0 until it has been started. */
@@ -63,8 +63,12 @@ record Roster(int machines, int jars, List<Entry> entries) {
                 .toList());
     }
 
+    Roster withNextApp() {
+        return new Roster(machines, appVersion + 1, entries);
+    }
+
     Roster withEntries(List<Entry> newEntries) {
-        return new Roster(machines, jars, newEntries);
+        return new Roster(machines, appVersion, newEntries);
     }
 
     /** Adds processes of that role, on fresh ports, until there are {@code count}. */

@@ -1,0 +1,64 @@
+package dev.weft.cli;
+
+import dev.weft.backup.BackupFile;
+import dev.weft.backup.Restore;
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.UserError;
+import dev.weft.membership.Admin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "restore", description = "Puts a backup into a running cluster of any size that has no objects.")
+final class RestoreCommand implements Callable<Integer> {
+    private static final Duration READY_LIMIT = Duration.ofMinutes(2);
+
+    @Parameters(paramLabel = "FILE", description = "What `weft backup` wrote.")
+    Path file = Path.of("");
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        ClusterConfig config = dir.config();
+        try (BackupFile backup = BackupFile.open(file)) {
+            prepare(config, backup.age());
+            System.out.println("Restored " + restore(config, backup) + " objects from " + file + ".");
+        } catch (IllegalArgumentException e) {
+            throw new UserError(String.valueOf(e.getMessage()), e);
+        } catch (IOException e) {
+            throw new UserError("cannot read " + file + " (" + e + ")", e);
+        }
+        return 0;
+    }
+
+    private void prepare(ClusterConfig config, BackupFile.Age age) throws InterruptedException {
+        try (Admin admin = Admin.connect(config)) {
+            admin.status(StatusCommand.ANSWER_LIMIT);
+            try (Tool tool = Tool.join(config, "restore")) {
+                if (!Tool.retrying(tool.states()::isEmpty)) {
+                    throw new UserError("the cluster in " + dir.path + " has objects, and a restore replaces none;"
+                            + " restore into a new cluster before any client uses it");
+                }
+            }
+            admin.goOnFrom(age.epoch(), age.term(), StatusCommand.ANSWER_LIMIT);
+            admin.awaitReady(READY_LIMIT);
+        }
+    }
+
+    private static long restore(ClusterConfig config, BackupFile backup) {
+        try (Tool tool = Tool.join(config, "restore")) {
+            return Restore.run(backup, tool.states());
+        } catch (IOException | IllegalStateException e) {
+            throw new UserError(
+                    "the restore stopped: " + e.getMessage() + ". This cluster has only some of the objects, so do"
+                            + " not use it; restore into a new one",
+                    e);
+        }
+    }
+}

@@ -78,6 +78,9 @@ public final class Main {
                 .filter(type -> args.length > 0
                         && type.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
+        if (named.stream().anyMatch(SurveyCommand.class::isAssignableFrom)) {
+            SurveyCommand.warmUp();
+        }
         (named.isEmpty() ? COMMANDS : named).forEach(weft::addSubcommand);
         CommandLine run = weft.getSubcommands().get("run");
         if (run != null) {

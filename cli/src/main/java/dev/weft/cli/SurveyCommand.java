@@ -1,9 +1,12 @@
 package dev.weft.cli;
 
+import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.NoSuchThreadException;
 import dev.weft.survey.Surveyor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -20,11 +23,19 @@ abstract class SurveyCommand<R> implements Callable<Integer> {
     /** The exit code when a member did not answer, or an interrupt or a kill has not taken full effect. */
     static final int PARTIAL = 3;
 
+    private static final List<Thread> WARMERS = new ArrayList<>();
+
     @Mixin
     DirOption dir = new DirOption();
 
     @Option(names = "--json", description = "Prints JSON.")
     boolean json;
+
+    /** Loading classes takes most of such a command's time, so the network's load while the arguments are parsed. */
+    static void warmUp() {
+        WARMERS.add(Thread.ofPlatform().daemon().start(Surveyor::loadNetwork));
+        WARMERS.add(Thread.ofPlatform().daemon().start(Surveyor::loadCryptography));
+    }
 
     /** An IllegalArgumentException is written for the user. */
     abstract R survey(Surveyor surveyor) throws InterruptedException;
@@ -40,7 +51,11 @@ abstract class SurveyCommand<R> implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         R report;
-        try (Surveyor surveyor = new Surveyor(dir.config())) {
+        ClusterConfig config = dir.config();
+        for (Thread warmer : WARMERS) {
+            warmer.join();
+        }
+        try (Surveyor surveyor = new Surveyor(config)) {
             report = survey(surveyor);
         } catch (IllegalArgumentException | NoSuchThreadException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);

@@ -10,6 +10,10 @@ import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +25,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Asks members questions, without being one. Any number of threads may use it. */
@@ -50,6 +56,22 @@ public final class Surveyor implements AutoCloseable {
     public Surveyor(ClusterConfig config) {
         admin = Admin.connect(config);
         network = new NettyNetwork(loop, config);
+    }
+
+    /** Does early, on any thread, some of what a process's first survey would wait for. */
+    public static void loadNetwork() {
+        CarrierLoop.start(bug -> {}).close();
+        ByteBufAllocator.DEFAULT.buffer().release();
+        new EpollSocketChannel().unsafe().closeForcibly();
+    }
+
+    /** As {@link #loadNetwork}, and can run beside it. */
+    public static void loadCryptography() {
+        try {
+            Mac.getInstance("HmacSHA256").init(new SecretKeySpec(new SecureRandom().generateSeed(1), "HmacSHA256"));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has HmacSHA256", e);
+        }
     }
 
     /** Throws {@link dev.weft.membership.AdminException} if no controller answers. */

@@ -1,6 +1,7 @@
 // Polls the console's API and draws the answers. Users' text only ever becomes text nodes.
 
 const POLL_MILLIS = 2000;
+const SCAN_MILLIS = 7500;
 const HISTORY = 60;
 const THREAD_ID = /^\d+-\d+$/;
 
@@ -8,6 +9,8 @@ const $ = id => document.getElementById(id);
 const samples = [];
 let previous;
 let chosen;
+let nextScan = 0;
+let missingFromScan = [];
 
 function make(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -216,6 +219,7 @@ async function act(action) {
   const {message} = await api(`threads/${id}/${action}`, 'POST').catch(error => error);
   Object.assign($('outcome'), {hidden: false, textContent: message});
   $(action).disabled = false;
+  nextScan = 0;
   refreshPath();
 }
 
@@ -227,22 +231,28 @@ function showTrouble(lines) {
   Object.assign($('trouble'), {hidden: lines.length === 0, textContent: [...new Set(lines)].join('\n')});
 }
 
+// Each of these makes every member look at all its threads, so they are asked for less often than the counters.
+async function scan() {
+  nextScan = performance.now() + SCAN_MILLIS;
+  const [deadlocks, locks, threads] = await Promise.all([api('deadlocks'), api('locks?limit=5'), api(`threads?${threadQuery()}`)]);
+  drawDeadlocks(deadlocks);
+  drawLocks(locks);
+  drawThreads(threads);
+  missingFromScan = [deadlocks, locks, threads].flatMap(report => report.coverage.missing);
+}
+
 async function refresh() {
   try {
-    const [overview, deadlocks, locks, threads] = await Promise.all([
-      api('overview').then(now => ({...now, at: performance.now()})),
-      api('deadlocks'), api('locks?limit=5'), api(`threads?${threadQuery()}`), refreshPath()]);
+    const [overview] = await Promise.all([
+      api('overview').then(now => ({...now, at: performance.now()})), performance.now() >= nextScan && scan(), refreshPath()]);
     drawOverview(overview);
-    drawDeadlocks(deadlocks);
-    drawLocks(locks);
-    drawThreads(threads);
     showTrouble([
       ...overview.whyNotReady.map(why => `Not ready: ${why}.`),
-      ...[overview, deadlocks, locks, threads].flatMap(report => report.coverage.missing)
-        .map(gap => `Partial answer: ${gap.member} is missing (${gap.why}).`),
+      ...[...overview.coverage.missing, ...missingFromScan].map(gap => `Partial answer: ${gap.member} is missing (${gap.why}).`),
       ...overview.coverage.down.map(gap => `${gap.member} is down (${gap.why}).`)]);
     document.querySelector('main').hidden = false;
   } catch (error) {
+    nextScan = 0;
     $('health').hidden = true;
     if (error.status === 401) sessionStorage.removeItem('token');
     showTrouble([error.status === 401 ? 'That is not this cluster\'s token.' : `What is shown is out of date: ${error.message}`]);
@@ -274,6 +284,7 @@ $('search').addEventListener('change', () => {
     choose(text);
   }
 });
+for (const filter of ['search', 'state']) $(filter).addEventListener('input', () => nextScan = 0);
 $('interrupt').addEventListener('click', () => act('interrupt'));
 $('kill').addEventListener('click', () => act('kill'));
 poll();

@@ -71,6 +71,7 @@ public final class Census implements Witness {
             if (birth != null
                     && birth.ageMillis() >= query.minAgeMillis()
                     && birth.name().contains(query.name())
+                    && isPresent(strand)
                     && count[0]++ < query.limit()) {
                 oldest.add(birth);
             }
@@ -81,7 +82,8 @@ public final class Census implements Witness {
     private static void matching(Site site, Query.Matching query, Answer answer) {
         Consumer<Strand> visit = strand -> {
             if ((query.state() == null || query.state() == state(strand))
-                    && (query.object().isEmpty() || touches(strand, query.object()))) {
+                    && (query.object().isEmpty() || touches(strand, query.object()))
+                    && isPresent(strand)) {
                 answer.add(strand.id);
             }
         };
@@ -252,14 +254,13 @@ public final class Census implements Witness {
         return (strand.site.loop.nanoTime() - nanos) / Limits.MILLI;
     }
 
-    /** Visits the strands that are here now, and still are at their turn. */
+    /** Visits the strands that are here now. One that has left by its turn holds and awaits nothing. */
     private static void scan(Site site, Consumer<Strand> visit, Runnable then) {
-        Consumer<Strand> ifPresent = strand -> {
-            if (site.strands.get(strand.id) == strand) {
-                visit.accept(strand);
-            }
-        };
-        inSlices(site, new ArrayList<>(site.strands.values()).iterator(), ifPresent, then);
+        inSlices(site, new ArrayList<>(site.strands.values()).iterator(), visit, then);
+    }
+
+    private static boolean isPresent(Strand strand) {
+        return strand.site.strands.get(strand.id) == strand;
     }
 
     private static <T> void inSlices(Site site, Iterator<T> items, Consumer<T> visit, Runnable then) {

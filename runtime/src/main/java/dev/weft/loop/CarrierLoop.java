@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
-    private static final long BATCH_NANOS = 1_000_000;
+    private static final long BATCH_NANOS = Long.getLong("weft.batch", 1_000_000);
+    private static final long HOLD_UP_MEMORY_NANOS = 10_000_000;
     private static final int POSTED_PER_ROUND = 4_096;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final Duration CLOSE_LIMIT = Duration.ofSeconds(5);
@@ -45,6 +47,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final Thread thread = scheduler.newLoopThread(this::live);
     private final ManualIoEventLoop sockets;
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+    private final Pacer pacer = new Pacer();
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -57,6 +60,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /** When the sleep ends by itself. Guarded by the lock. */
     private long sleepDeadline;
+
+    /** When a thread last held a contended lock here. The loop thread's own. */
+    private long holdUpNanos;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
@@ -217,16 +223,37 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         boolean last = false;
         while (!last && !failed.get()) {
             last = closing;
-            long sleepNanos = runBatch();
+            long start = nanoTime();
+            long sleepNanos = runBatch(start);
             sockets.runNonBlockingTasks(0);
+            sleepNanos = Math.max(0, sleepNanos - pace(start));
             sockets.run(sleepNanos == 0 || last ? NO_WAIT : sleepNanos, NO_TASKS);
             maySleep = false;
         }
     }
 
+    /** Lets messages gather, unless a contended lock would be held the longer for it. Returns how long that took. */
+    private long pace(long batchStart) {
+        if (scheduler.takeHoldUp()) {
+            holdUpNanos = batchStart;
+        }
+        long gap = pacer.gapNanos(batchStart, scheduler.leaderOs());
+        if (gap == 0 || batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
+            return 0;
+        }
+        long left = batchStart + gap - nanoTime();
+        if (left <= 0) {
+            return 0;
+        }
+        VirtualThreads.pin();
+        LockSupport.parkNanos(left);
+        VirtualThreads.unpin();
+        return left;
+    }
+
     /** Returns how long the loop may sleep. */
-    private long runBatch() {
-        long now = nanoTime();
+    private long runBatch(long start) {
+        long now = start;
         long deadline = now + BATCH_NANOS;
         scheduler.beginBatch(deadline);
         while (true) {

@@ -55,5 +55,10 @@ public interface Loop {
         boolean tryMount();
 
         void unmounted();
+
+        /** Whether others are held up until the thread has run, so that it should not queue behind them. */
+        default boolean isUrgent() {
+            return false;
+        }
     }
 }

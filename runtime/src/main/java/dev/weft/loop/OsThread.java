@@ -31,6 +31,20 @@ final class OsThread {
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(javaId);
     }
 
+    /** How long it has had a core, and how long it has waited for one. */
+    record Usage(long runNanos, long waitNanos) {
+        static final Usage NONE = new Usage(0, 0);
+    }
+
+    Usage usage() {
+        try {
+            String[] fields = Files.readString(stat.resolveSibling("schedstat")).split(" ", -1);
+            return new Usage(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+        } catch (IOException e) {
+            return Usage.NONE; // it only steers
+        }
+    }
+
     /** Whether it waits for anything but a core. */
     boolean isBlocked() {
         try {

@@ -1,6 +1,7 @@
 package dev.weft.loop;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,17 +19,23 @@ import org.jspecify.annotations.Nullable;
  * just woken never waits behind spinners, and the kernel shares the cores between the two kinds. Helpers serve the ready
  * queue too while its stretches are long on average, since the time then goes to the application and not the runtime.
  *
+ * <p>Urgent threads go first: one that has been interrupted, and one that holds a lock that others queue for. Otherwise a
+ * lock would change hands once for each trip through the ready queue, and a backlog would feed itself.
+ *
  * <p>No wake-up is lost: a submitter queues and then reads whether the leader sleeps, and the leader says that it sleeps
  * and then reads the queue.
  */
 final class Scheduler {
     /** A hop through the runtime takes a few microseconds. Above this mean, more carriers gain more than they contend. */
-    private static final long COMPUTE_BOUND_NANOS = 60_000;
+    private static final long COMPUTE_BOUND_NANOS = 120_000;
 
     /** A stretch counts for at most this in the mean, so that losing the core now and then does not look like work. */
     private static final long LONGEST_COUNTED_NANOS = 500_000;
 
     private static final int STRETCHES_IN_MEAN = 32;
+
+    /** So that urgent threads cannot starve the rest. */
+    private static final int MOST_URGENT_IN_A_ROW = 8;
 
     /** How long a thread that its gate refused may wait for its next try. */
     static final long RETRY_NANOS = 500_000;
@@ -38,6 +45,7 @@ final class Scheduler {
     private final Watchdog watchdog;
     private final Runnable wakeLoop;
     private final Queue<Task> ready = new ConcurrentLinkedQueue<>();
+    private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
     private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
 
     /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
@@ -48,6 +56,14 @@ final class Scheduler {
 
     /** The loop's thread, while it can run and is not running. */
     private volatile @Nullable Runnable loopTurn;
+
+    private volatile @Nullable OsThread leaderOs;
+
+    /** Set whenever a thread that holds others up is submitted. It only steers. */
+    private boolean sawHoldUp;
+
+    /** The leader's own. */
+    private int urgentInARow;
 
     private volatile boolean leaderParked;
     private volatile long batchDeadline;
@@ -78,8 +94,23 @@ final class Scheduler {
     }
 
     void submit(Task task) {
-        ready.add(task);
+        boolean holdsUp = task.gate.isUrgent();
+        if (holdsUp) {
+            sawHoldUp = true;
+        }
+        (holdsUp || task.thread.isInterrupted() ? urgent : ready).add(task);
         wakeLeader();
+    }
+
+    /** Whether a thread that holds others up has been submitted since the last call. */
+    boolean takeHoldUp() {
+        boolean saw = sawHoldUp;
+        sawHoldUp = false;
+        return saw;
+    }
+
+    OsThread leaderOs() {
+        return Objects.requireNonNull(leaderOs);
     }
 
     void wakeLeader() {
@@ -91,7 +122,7 @@ final class Scheduler {
 
     /** Whether the leader has a thread to run. */
     boolean hasReady() {
-        return !ready.isEmpty() && pool.hasRoom();
+        return !(ready.isEmpty() && urgent.isEmpty()) && pool.hasRoom();
     }
 
     boolean hasRefused() {
@@ -99,7 +130,7 @@ final class Scheduler {
     }
 
     boolean hasWaiting() {
-        return !ready.isEmpty() || !preempted.isEmpty();
+        return !ready.isEmpty() || !urgent.isEmpty() || !preempted.isEmpty();
     }
 
     boolean hasWorkForHelpers() {
@@ -171,6 +202,7 @@ final class Scheduler {
     }
 
     private void lead(Carrier carrier) {
+        leaderOs = carrier.os;
         while (!pool.isStopped()) {
             Runnable turn = loopTurn;
             if (turn != null) {
@@ -220,7 +252,11 @@ final class Scheduler {
         if (!pool.hasRoom() || pool.isStopped()) {
             return null;
         }
-        Task task = ready.poll();
+        Task task = urgentInARow < MOST_URGENT_IN_A_ROW || ready.isEmpty() ? urgent.poll() : null;
+        urgentInARow = task == null ? 0 : urgentInARow + 1;
+        if (task == null) {
+            task = ready.poll();
+        }
         if (isComputeBound() && !ready.isEmpty()) {
             pool.recruitHelper();
         }

@@ -9,21 +9,24 @@ import dev.weft.wire.Writable;
  *
  * @param interrupted the interrupt status
  * @param overloaded whether the thread has passed a member that is overloaded
+ * @param contended how many of its monitors the thread had to queue for
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls
  */
-record Baggage(boolean interrupted, boolean overloaded, long[] raised, Deps deps, long[] anchors) implements Writable {
+record Baggage(boolean interrupted, boolean overloaded, int contended, long[] raised, Deps deps, long[] anchors)
+        implements Writable {
     static final long[] NONE = {};
 
     static Baggage read(In in) {
-        int flags = in.u8();
-        return new Baggage((flags & 1) != 0, (flags & 2) != 0, readNumbers(in), Deps.read(in), readNumbers(in));
+        int flags = in.count();
+        return new Baggage(
+                (flags & 1) != 0, (flags & 2) != 0, flags >>> 2, readNumbers(in), Deps.read(in), readNumbers(in));
     }
 
     @Override
     public void write(Out out) {
-        out.u8((interrupted ? 1 : 0) | (overloaded ? 2 : 0));
+        out.varint((interrupted ? 1 : 0) | (overloaded ? 2 : 0) | (contended << 2));
         writeNumbers(out, raised);
         deps.write(out);
         writeNumbers(out, anchors);

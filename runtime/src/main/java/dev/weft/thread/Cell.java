@@ -33,6 +33,9 @@ final class Cell {
 
     boolean mustStay;
 
+    /** How many stains {@link Fence} has for the cell. */
+    int stains;
+
     @Nullable
     Object body;
 
@@ -65,8 +68,9 @@ final class Cell {
     @Nullable
     Frame frames;
 
-    /** Strands that may be running code in the object. */
-    int active;
+    /** A strand that may be running code in the object; the others follow through {@link Strand#nextActive}. */
+    @Nullable
+    Strand active;
 
     @Nullable
     Strand holder;
@@ -79,6 +83,9 @@ final class Cell {
 
     /** The holder was woken by a notify, which must pass on if it dies before releasing. */
     boolean holderNotified;
+
+    /** The holder had to queue. */
+    boolean holderQueued;
 
     /** This hold's fencing token, or 0 if nobody has asked. */
     long token;

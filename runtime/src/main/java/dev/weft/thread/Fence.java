@@ -226,6 +226,7 @@ final class Fence {
             strand.stains = new ArrayList<>();
         }
         strand.stains.add(stain);
+        cell.stains++;
         stains.computeIfAbsent(cell, key -> new ArrayList<>()).add(stain);
     }
 
@@ -350,6 +351,7 @@ final class Fence {
     private void unstain(Cell.Stain stain) {
         List<Cell.Stain> all = Objects.requireNonNull(stains.get(stain.cell()));
         all.remove(stain);
+        stain.cell().stains--;
         if (all.isEmpty()) {
             stains.remove(stain.cell());
         }

@@ -226,9 +226,15 @@ final class Monitors {
         cell.heldTouched = 0;
         cell.holderNotified = false;
         cell.token = 0;
+        if (cell.holderQueued && strand.contended > 0) {
+            strand.contended--;
+        }
         Strand next = cell.queue.poll();
+        // A waiter that was merely notified is holding nobody up.
+        cell.holderQueued = next != null && (!next.notified || !cell.queue.isEmpty());
         if (next != null) {
             site.meters.dequeued(next);
+            next.contended += cell.holderQueued ? 1 : 0;
             grant(next, cell);
         }
         site.cells.leave(cell);

@@ -90,6 +90,9 @@ final class Saves {
     /** The fields that other threads may have changed and that this frame must not save. */
     private long unreleased(Frame frame) {
         Cell cell = frame.cell;
+        if (cell.holder == null && cell.stains == 0) {
+            return 0;
+        }
         try (var _ = site.loop.lock()) {
             long fields = site.fence.stained(cell);
             return cell.holder == null || cell.holder == frame.strand ? fields : fields | cell.touchedBy(cell.holder);

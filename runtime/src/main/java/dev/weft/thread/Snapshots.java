@@ -33,7 +33,8 @@ final class Snapshots {
     /** Runs the work, for the saver, once every other thread in the object is off its carrier. */
     static <T> T frozen(Strand strand, Cell cell, Supplier<T> work) {
         // Read without the lock: a strand that turns active after the claim keeps out by itself.
-        if (cell.active <= (strand.activeIn == cell ? 1 : 0)) {
+        Strand first = cell.active;
+        if (first == null || (first == strand && strand.nextActive == null)) {
             return work.get();
         }
         Loop loop = strand.site.loop;
@@ -60,8 +61,8 @@ final class Snapshots {
 
     private static boolean anotherIsMounted(Strand strand, Cell cell) {
         try (var _ = strand.site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand != strand && frame.strand.activeIn == cell && frame.strand.mounted) {
+            for (Strand other = cell.active; other != null; other = other.nextActive) {
+                if (other != strand && other.mounted) {
                     return true;
                 }
             }

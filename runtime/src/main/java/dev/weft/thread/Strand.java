@@ -106,6 +106,9 @@ final class Strand implements Loop.Gate {
     long[] anchors = Baggage.NONE;
     boolean overloaded;
 
+    /** How many of its monitors, anywhere, the thread had to queue for. It only steers the scheduler. */
+    int contended;
+
     /** See {@link Causality}. */
     Deps deps = Deps.NONE;
 
@@ -119,6 +122,11 @@ final class Strand implements Loop.Gate {
 
     /** The cell whose code the strand may be running: that of its innermost frame, unless it is blocked. */
     volatile @Nullable Cell activeIn;
+
+    @Nullable
+    Strand nextActive;
+
+    private @Nullable Strand previousActive;
 
     volatile boolean mounted;
     private boolean blocked;
@@ -252,13 +260,14 @@ final class Strand implements Loop.Gate {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), raised, deps, anchors);
+        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), contended, raised, deps, anchors);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
     void arrive(Baggage baggage) {
         head = true;
         raised = baggage.raised();
+        contended = baggage.contended();
         deps = baggage.deps();
         anchors = baggage.anchors();
         overloaded = baggage.overloaded();
@@ -308,6 +317,12 @@ final class Strand implements Loop.Gate {
         site.loop.hurry(running);
     }
 
+    /** The object's cell, if the innermost frame is in it. An operation on that needs no route. */
+    @Nullable
+    Cell innermost(Ref ref) {
+        return frame != null && frame.cell.ref.equals(ref) ? frame.cell : null;
+    }
+
     void setFrame(@Nullable Frame top) {
         if (frame != null) {
             frame.running = null;
@@ -324,13 +339,30 @@ final class Strand implements Loop.Gate {
         Cell now = blocked || frame == null ? null : frame.cell;
         if (before != now) {
             if (before != null) {
-                before.active--;
+                leaveActive(before);
             }
             if (now != null) {
-                now.active++;
+                nextActive = now.active;
+                if (nextActive != null) {
+                    nextActive.previousActive = this;
+                }
+                now.active = this;
             }
             activeIn = now;
         }
+    }
+
+    private void leaveActive(Cell cell) {
+        if (previousActive == null) {
+            cell.active = nextActive;
+        } else {
+            previousActive.nextActive = nextActive;
+        }
+        if (nextActive != null) {
+            nextActive.previousActive = previousActive;
+        }
+        previousActive = null;
+        nextActive = null;
     }
 
     /** Whether another thread is reading or restoring the whole state of the object that this one runs in. */
@@ -352,13 +384,27 @@ final class Strand implements Loop.Gate {
     }
 
     @Override
+    public boolean isUrgent() {
+        return contended > 0;
+    }
+
+    @Override
     public void unmounted() {
         mounted = false;
     }
 
     /** Whether this member may still run code of the thread that is inside a shared call or monitor. */
     boolean isInside() {
-        return life == null ? thread != null : frame != null || outcall != null || footprint.size() > 0;
+        if (life == null) {
+            return thread != null;
+        }
+        Death dead = death;
+        // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is
+        // lost.
+        return frame != null
+                || outcall != null
+                || footprint.size() > 0
+                || (anchors.length > 0 && (dead == null || !dead.thrown));
     }
 
     void checkAlive() {

@@ -160,8 +160,7 @@ public final class ThreadRuntime implements Threads {
     /** Whether no thread is inside a shared call or monitor here, so that leaving needs no barrier. Under the lock. */
     public boolean isIdle() {
         return site == null
-                || site.strands.values().stream()
-                        .noneMatch(strand -> strand.isInside() || strand.held != null || strand.anchors.length > 0);
+                || site.strands.values().stream().noneMatch(strand -> strand.isInside() || strand.held != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
@@ -293,13 +292,18 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void enter(Ref ref) {
         Strand strand = strand();
-        try (var _ = loop.lock()) {
-            strand.checkAlive();
-            long holder = strand.footprint.holder(ref);
-            if (holder != 0) {
+        long holder = strand.footprint.holder(ref);
+        if (holder != 0) {
+            try (var _ = loop.lock()) {
+                strand.checkAlive();
                 strand.footprint.push(holder, ref.hash());
                 return;
             }
+        }
+        Cell own = strand.innermost(ref);
+        if (own != null) {
+            strand.site.monitors.enter(strand, own);
+            return;
         }
         try {
             perform(strand, Op.ENTER, ref, Reply.EMPTY);
@@ -314,14 +318,23 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void exit(Ref ref) {
         Strand strand = Objects.requireNonNull(strands.get());
-        try (var _ = loop.lock()) {
-            if (strand.death != null || strand.footprint.holdsTwice(ref)) {
+        if (strand.death != null || strand.footprint.holdsTwice(ref)) {
+            try (var _ = loop.lock()) {
                 strand.popHold(ref);
                 strand.checkAlive();
                 return;
             }
         }
         requireHold(strand, ref);
+        Cell own = strand.innermost(ref);
+        if (own != null) {
+            try {
+                strand.site.monitors.exit(strand, own);
+            } finally {
+                strand.resume();
+            }
+            return;
+        }
         try {
             perform(strand, Op.EXIT, ref, Reply.EMPTY);
         } finally {

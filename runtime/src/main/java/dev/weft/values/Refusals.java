@@ -40,7 +40,7 @@ final class Refusals {
             return liveView();
         }
         if (isAny(type, Thread.class, Executor.class, Future.class)) {
-            return "belongs to one process. Use the LogicalThread from Weft.start, or a transient field";
+            return "belongs to one process. Use the LogicalThread from Weft.currentThread() or Weft.start, or a transient field";
         }
         if (isAny(type, AutoCloseable.class, ThreadLocal.class, ClassLoader.class, java.lang.ref.Reference.class)) {
             return "belongs to one process. " + TRANSIENT;

@@ -28,6 +28,7 @@
     <module>examples/kestrel</module>
     <module>bench/harness</module>
     <module>bench/kestrel</module>
+    <module>bench/operations</module>
     <module>cli</module>
     <module>sim</module>
     <module>tests</module>

@@ -1,0 +1,75 @@
+package dev.weft.bench.operations.app;
+
+import dev.weft.LogicalThread;
+import dev.weft.Weft;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** A client that reads orders from standard input, and answers each with a line. */
+public final class Orders {
+    private Orders() {}
+
+    public static void main(String[] args) throws Exception {
+        BufferedReader in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        Changes changes = new Changes();
+        Probes probes = new Probes();
+        for (String line = in.readLine(); line != null; line = in.readLine()) {
+            String[] words = line.split(" ", -1);
+            int number = words.length > 1 ? Integer.parseInt(words[1]) : 0;
+            Object answer = switch (words[0]) {
+                case "hello" -> "hello";
+                case "local-call" -> Calls.local();
+                case "remote-call" -> Calls.remote();
+                case "write" -> Calls.write();
+                case "re-entry" -> Calls.reentry();
+                case "block" -> Calls.block();
+                case "first-calls" -> Calls.first();
+                case "hand-off" -> Waits.handOff();
+                case "notify-all" -> Waits.notifyAll(number);
+                case "start-join" -> Waits.startAndJoin();
+                case "first-interrupt" -> Waits.firstInterrupt();
+                case "grow" -> changes.grow(words[2].equals("map"), number);
+                case "change" -> changes.change();
+                case "read" -> changes.read();
+                case "dijkstra" -> Computing.dijkstra(number);
+                case "solve" -> Computing.throughput();
+                case "spinners" -> Computing.interrupts(number);
+                case "probe" -> probes.start(number);
+                case "longest-gap" -> probes.stop();
+                case "fill" -> Crowd.fill(number);
+                case "verify" -> Crowd.verify(number);
+                default -> throw new IllegalArgumentException("no such order: " + line);
+            };
+            System.out.println(answer);
+        }
+    }
+
+    static void check(boolean right, String what) {
+        if (!right) {
+            throw new AssertionError("wrong answer: " + what);
+        }
+    }
+
+    static <T> List<LogicalThread<T>> startAll(int count, IntFunction<Callable<T>> task) {
+        return IntStream.range(0, count).mapToObj(task).map(Weft::start).toList();
+    }
+
+    static long sum(List<? extends LogicalThread<? extends Number>> threads) throws Exception {
+        long sum = 0;
+        for (LogicalThread<? extends Number> thread : threads) {
+            sum += thread.join().longValue();
+        }
+        return sum;
+    }
+
+    static void awaitArrivals(Gate gate, int count) throws InterruptedException {
+        while (gate.arrived() < count) {
+            Thread.sleep(5);
+        }
+    }
+}

@@ -72,8 +72,10 @@ public final class ClusterView implements View, Writable {
         Map<Long, StuckOn> byMember = new TreeMap<>();
         Stream.concat(base.stuckOn.stream(), delta.stuck().stream()).forEach(on -> byMember.put(on.member(), on));
         Roster live = roster;
+        // An evicted member may hold its lease, and run its stuck threads, until the eviction is stable.
+        boolean fencing = delta.stableEpoch() < delta.fenceEpoch();
         stuckOn = byMember.values().stream()
-                .filter(on -> !on.threads().isEmpty() && live.find(on.member()) != null)
+                .filter(on -> !on.threads().isEmpty() && (fencing || live.find(on.member()) != null))
                 .toList();
         stuck = stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
         shards = base.shards.updated(new In(delta.shards()));

@@ -42,6 +42,8 @@ public final class MembershipClient implements Membership {
     /** Generous, because thousands of members may be fetching whole views at once. */
     private static final long ADMITTED_LIMIT = 15_000 * Timing.MILLI;
 
+    private static final long FETCH_FROM_ALL_AFTER = 30 * Timing.MILLI;
+
     private static final long LEAVE_LIMIT = 1_000 * Timing.MILLI;
 
     private enum Phase {
@@ -164,6 +166,9 @@ public final class MembershipClient implements Membership {
         if (holdsIncarnation() && epoch > newest.epoch() && epoch > wantedEpoch) {
             wantedEpoch = epoch;
             fetch();
+            if (newest != ClusterView.EMPTY) {
+                loop.schedule(FETCH_FROM_ALL_AFTER, () -> fetchFromAll(epoch));
+            }
         }
     }
 
@@ -257,6 +262,13 @@ public final class MembershipClient implements Membership {
     private void fetch() {
         if (wantedEpoch > newest.epoch()) {
             best().send(new ToController.Fetch(newest.epoch(), wantedEpoch));
+        }
+    }
+
+    /** Messages, interrupts among them, wait for the view, so one slow controller must not hold it up. */
+    private void fetchFromAll(long epoch) {
+        if (phase == Phase.MEMBER && newest.epoch() < epoch) {
+            lines.forEach(line -> line.send(new ToController.Fetch(newest.epoch(), epoch)));
         }
     }
 

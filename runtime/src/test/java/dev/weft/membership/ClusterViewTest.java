@@ -45,11 +45,30 @@ class ClusterViewTest {
 
         assertThat(second.members()).containsExactly(peer(1), peer(5));
         assertThat(second.describeGone(2)).isEqualTo("node n2 was evicted because it died");
-        assertThat(second.stuck()).isEmpty();
         assertThat(second.condemned()).isEmpty();
         assertThat(first.members()).containsExactly(peer(1), peer(2));
         assertThat(first.stuck()).hasSize(1);
         assertThat(first.condemned()).containsEntry(THREAD, "asked");
+    }
+
+    @Test
+    void anEvictedMembersStuckThreadsStayUntilTheEvictionIsStable() {
+        ClusterView evicted = first.apply(next);
+        long fence = evicted.fenceEpoch();
+        ClusterView stable = evicted.apply(new ViewDelta(
+                evicted.epoch(),
+                evicted.epoch() + 1,
+                fence,
+                fence,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                NO_SHARDS));
+
+        assertThat(evicted.stuck()).hasSize(1).isEqualTo(first.stuck());
+        assertThat(stable.stuck()).isEmpty();
     }
 
     @Test

@@ -67,11 +67,15 @@ final class ConsoleCommand implements Callable<Integer> {
         return 0;
     }
 
+    static String memberName(long pid) {
+        return "console-" + pid;
+    }
+
     private MemberOptions member(ClusterConfig config) {
         String host = Hosts.facing(config);
         return MemberOptions.client(
                 config,
-                "console-" + ProcessHandle.current().pid(),
+                memberName(ProcessHandle.current().pid()),
                 Hosts.defaultMachine(host),
                 new Address(host, 0),
                 UserError.ifRefused(() -> AppCode.load(jars)));

@@ -60,6 +60,29 @@ final class Drain {
         }
     }
 
+    /** Returns when no thread that the client started is left, or at the deadline. Nothing keeps new ones away. */
+    void awaitIdle(String client) throws InterruptedException {
+        long due = System.nanoTime() + deadline.toNanos();
+        for (MemberInfo member : admin.status(StatusCommand.ANSWER_LIMIT).members()) {
+            while (member.profile().name().equals(client) && isBusy(member)) {
+                if (System.nanoTime() - due > 0) {
+                    sayDeadlineHasPassed(client);
+                    return;
+                }
+                progress.report("threads are still on " + client);
+                Thread.sleep(POLL);
+            }
+        }
+    }
+
+    private boolean isBusy(MemberInfo member) throws InterruptedException {
+        return Tool.retrying(() -> tool.threads().isBusy(member.incarnation()));
+    }
+
+    private static void sayDeadlineHasPassed(String name) {
+        Console.say("the deadline has passed; failing the threads that are still on " + name);
+    }
+
     private Optional<String> whatIsLeft(List<String> nodes, boolean late) throws InterruptedException {
         ClusterStatus status = admin.status(StatusCommand.ANSWER_LIMIT);
         for (MemberInfo node : nodes(status)) {
@@ -70,9 +93,9 @@ final class Drain {
             if (node.copies() > 0) {
                 return Optional.of(name + " serves " + node.primaries() + " shards and holds " + node.copies());
             }
-            if (Tool.retrying(() -> tool.threads().isBusy(node.incarnation()))) {
+            if (isBusy(node)) {
                 if (late) {
-                    Console.say("the deadline has passed; failing the threads that are still on " + name);
+                    sayDeadlineHasPassed(name);
                     admin.evict(node.incarnation(), StatusCommand.ANSWER_LIMIT);
                 }
                 return Optional.of("threads are still on " + name);

@@ -11,6 +11,7 @@ import dev.weft.membership.ClusterStatus.MemberInfo;
 import dev.weft.objects.AppCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,8 +54,14 @@ final class RollCommand implements Callable<Integer> {
             cluster.installApp(app.jars);
             rollControllers(cluster, admin, status.leader());
             try (Tool tool = Tool.join(cluster.config(), "roll")) {
+                Drain drain = new Drain(admin, tool, drainLimit);
+                Optional<LocalProcess> console = cluster.console().filter(LocalProcess::alive);
                 for (MemberInfo node : nodes) {
-                    rollNode(cluster, admin, new Drain(admin, tool, drainLimit), node);
+                    rollNode(cluster, admin, drain, node);
+                }
+                if (console.isPresent()) {
+                    drain.awaitIdle(ConsoleCommand.memberName(console.get().pid()));
+                    restart(cluster, console.get().name());
                 }
             }
             cluster.removeEarlierApps();

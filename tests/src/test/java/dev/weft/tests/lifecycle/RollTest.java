@@ -8,6 +8,7 @@ import dev.weft.tests.harness.Command;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +56,8 @@ class RollTest {
     }
 
     private static List<Long> pids(LocalCluster cluster) {
-        return cluster.processes().stream().map(LocalProcess::pid).toList();
+        return Stream.concat(cluster.processes().stream(), cluster.console().stream())
+                .map(LocalProcess::pid)
+                .toList();
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.model;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.regex.Pattern;
 
 /**
  * A logical thread's identity on every member.
@@ -11,13 +12,15 @@ import dev.weft.wire.Writable;
  * @param number counts that incarnation's threads
  */
 public record ThreadId(long origin, long number) implements Writable {
+    private static final Pattern TEXT = Pattern.compile("[0-9]{1,18}-[0-9]{1,18}");
+
     public static ThreadId read(In in) {
         return new ThreadId(in.varint(), in.varint());
     }
 
     /** Reads what {@link #toString} gives. */
     public static ThreadId parse(String text) {
-        if (!text.matches("[0-9]{1,18}-[0-9]{1,18}")) {
+        if (!TEXT.matcher(text).matches()) {
             throw new IllegalArgumentException("a thread ID looks like 12-3456, not \"" + text + "\"");
         }
         int dash = text.indexOf('-');

@@ -44,10 +44,19 @@ final class Traces {
             if (type.equals(Bodies.class.getName())) {
                 break;
             }
-            if (RUNTIME.stream().noneMatch(type::startsWith)) {
+            if (!isRuntime(type)) {
                 kept.add(element);
             }
         }
         return kept;
+    }
+
+    private static boolean isRuntime(String type) {
+        for (String prefix : RUNTIME) {
+            if (type.startsWith(prefix)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

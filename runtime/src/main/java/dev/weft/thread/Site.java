@@ -22,7 +22,7 @@ import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
 import dev.weft.thread.Message.TellSaved;
 import dev.weft.thread.Message.Unjoin;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -41,8 +41,7 @@ final class Site {
     final Application app;
     final long self;
 
-    /** In order of arrival, so that the simulation replays. */
-    final Map<ThreadId, Strand> strands = new LinkedHashMap<>();
+    final Map<ThreadId, Strand> strands = new HashMap<>();
 
     final Calls calls = new Calls(this);
     final Operations operations = new Operations(this);

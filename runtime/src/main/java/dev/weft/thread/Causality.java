@@ -168,21 +168,18 @@ final class Causality {
             }
             killIfVoid(occupant);
         }
-        site.origin.chore(janitor -> {
-            Deps[] undone = {Deps.NONE};
-            site.saves.rollBack(janitor, cell, Saves.ALL, () -> {
-                undone[0] = cell.seen.filter(site.ledger.lost);
-                if (cell.history != null) {
-                    cell.history = cell.history.without(site.ledger.lost);
-                }
-            });
-            janitor.await(() -> {
-                cell.seen = cell.seen.beyond(undone[0]);
-                cell.repairing = false;
-                cell.wakeSleepers();
-                site.cells.leave(cell);
-                return true;
-            });
+        Deps[] undone = {Deps.NONE};
+        Runnable dropVoidVersions = () -> {
+            undone[0] = cell.seen.filter(site.ledger.lost);
+            if (cell.history != null) {
+                cell.history = cell.history.without(site.ledger.lost);
+            }
+        };
+        site.rollbacks.undo(cell, Saves.ALL, dropVoidVersions, _ -> {
+            cell.seen = cell.seen.beyond(undone[0]);
+            cell.repairing = false;
+            cell.wakeSleepers();
+            site.cells.leave(cell);
         });
     }
 }

@@ -33,8 +33,9 @@ final class Cell {
 
     boolean mustStay;
 
-    /** How many stains {@link Fence} has for the cell. */
-    int stains;
+    /** Null if there are none; see {@link Rollbacks}. */
+    @Nullable
+    List<Stain> stains;
 
     @Nullable
     Object body;
@@ -149,6 +150,27 @@ final class Cell {
         frame.strand.setFrame(frame.outer);
     }
 
+    void activate(Strand strand) {
+        strand.nextActive = active;
+        if (active != null) {
+            active.previousActive = strand;
+        }
+        active = strand;
+    }
+
+    void deactivate(Strand strand) {
+        if (strand.previousActive == null) {
+            active = strand.nextActive;
+        } else {
+            strand.previousActive.nextActive = strand.nextActive;
+        }
+        if (strand.nextActive != null) {
+            strand.nextActive.previousActive = strand.previousActive;
+        }
+        strand.previousActive = null;
+        strand.nextActive = null;
+    }
+
     /** The fields that the strand may have changed and not saved. */
     long touchedBy(Strand strand) {
         long touched = holder == strand ? heldTouched : 0;
@@ -158,6 +180,28 @@ final class Cell {
             }
         }
         return touched;
+    }
+
+    void addStain(Stain stain) {
+        if (stains == null) {
+            stains = new ArrayList<>();
+        }
+        stains.add(stain);
+    }
+
+    void removeStain(Stain stain) {
+        if (stains != null && stains.remove(stain) && stains.isEmpty()) {
+            stains = null;
+        }
+    }
+
+    /** The fields that dead strands may have changed without the monitor, and that have not been put back. */
+    long stained() {
+        long fields = 0;
+        for (int i = 0; stains != null && i < stains.size(); i++) {
+            fields |= stains.get(i).fields();
+        }
+        return fields;
     }
 
     boolean hasWaiters() {

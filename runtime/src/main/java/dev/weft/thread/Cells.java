@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,29 @@ final class Cells {
         } else if (!cell.mustStay) {
             keepOrDrop(cell, cell.history.state().length);
         }
+    }
+
+    /** The strand leaves a frame while it holds an application lock, which may be in that cell. */
+    void pin(Strand strand, Cell cell) {
+        if (strand.pinned == null) {
+            strand.pinned = new LinkedHashSet<>();
+        }
+        if (strand.pinned.add(cell)) {
+            use(cell);
+        }
+    }
+
+    /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
+    void unpinAll(Strand strand) {
+        Set<Cell> cells = strand.pinned;
+        strand.pinned = null;
+        for (Cell cell : cells == null ? Set.<Cell>of() : cells) {
+            if (strand.pins > 0) {
+                discard(cell, "thread " + strand.id + " ended holding a lock inside " + cell.ref);
+            }
+            leave(cell);
+        }
+        strand.pins = 0;
     }
 
     private void leaveForGood(Cell cell) {

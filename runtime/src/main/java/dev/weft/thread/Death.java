@@ -5,6 +5,9 @@ import java.util.List;
 
 /** What one member knows of a thread's death; see {@link Fence}. */
 final class Death {
+    /** A dead thread that swallows its error outside all shared calls and monitors is stopped after this. */
+    private static final long LAST_WORDS_NANOS = 5_000 * Limits.MILLI;
+
     final String reason;
     final long atNanos;
 
@@ -38,5 +41,17 @@ final class Death {
         this.reason = reason;
         this.atNanos = atNanos;
         this.monitors = monitors;
+    }
+
+    /** Whether a poll on the dead strand's own thread is to throw. */
+    boolean mustStop(Strand strand, long nowNanos) {
+        if (strand.isInside()) {
+            return !thrown || skipsHandlers(nowNanos);
+        }
+        return strand.isStarted() && (!thrown || nowNanos - atNanos > LAST_WORDS_NANOS);
+    }
+
+    boolean skipsHandlers(long nowNanos) {
+        return skipHandlers || nowNanos - atNanos > Limits.GRACE_NANOS;
     }
 }

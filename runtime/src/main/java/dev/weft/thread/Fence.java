@@ -9,14 +9,11 @@ import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *                   the thread's. Every member with a part of the thread finds out from the same view or from Dead.
  * dead -> stopped   its Java thread has left all shared calls and monitors, or is reported stuck in library code.
  * listed and stopped -> fenced
- *                   the epoch is stable and no member reports the thread stuck. Its writes are undone, its monitors freed.
+ *                   the epoch is stable and no member reports the thread stuck. {@link Rollbacks} clears up after it.
  * </pre>
  *
  * <p>A member reports an epoch only when each of its dead threads is listed, has stopped here, and has stopped on every
@@ -50,10 +47,6 @@ final class Fence {
     /** Dead and not yet fenced. */
     private final Set<Strand> dead = new LinkedHashSet<>();
 
-    /** Monitors that dead waiters regained only to run their handlers. */
-    private final Map<Strand, Cell> regained = new HashMap<>();
-
-    private final Map<Cell, List<Cell.Stain>> stains = new HashMap<>();
     private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
     private long scannedEpoch = -1;
@@ -114,8 +107,7 @@ final class Fence {
 
     /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
     private static void kick(Strand strand, Death death) {
-        boolean started = strand.life != null && !strand.life.ordinary;
-        if (strand.thread != null && !strand.isBlocked() && (started || strand.isInside())) {
+        if (strand.thread != null && !strand.isBlocked() && (strand.isStarted() || strand.isInside())) {
             death.kicked = true;
             strand.raise();
         }
@@ -214,33 +206,6 @@ final class Fence {
         }
     }
 
-    void freeWhenStopped(Strand strand, Cell cell) {
-        regained.put(strand, cell);
-    }
-
-    /** A dead strand leaves fields that it may have changed without the monitor. */
-    void stain(Strand strand, Cell cell, long fields) {
-        Cell.Stain stain = new Cell.Stain(cell, fields);
-        site.cells.use(cell);
-        if (strand.stains == null) {
-            strand.stains = new ArrayList<>();
-        }
-        strand.stains.add(stain);
-        cell.stains++;
-        stains.computeIfAbsent(cell, key -> new ArrayList<>()).add(stain);
-    }
-
-    /** The fields that dead strands may have changed without the monitor, and that have not been put back. */
-    long stained(Cell cell) {
-        long fields = 0;
-        if (!stains.isEmpty()) {
-            for (Cell.Stain stain : stains.getOrDefault(cell, List.of())) {
-                fields |= stain.fields();
-            }
-        }
-        return fields;
-    }
-
     private void checkSoon() {
         if (!checkIsNear) {
             scheduleCheck(CHECK_NANOS);
@@ -292,7 +257,8 @@ final class Fence {
             if (inside || !death.stuckAt.isEmpty()) {
                 stuck.add(new View.Stuck(strand.id, death.monitors));
             } else if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
-                free(strand);
+                site.strands.remove(strand.id, strand);
+                site.rollbacks.fenced(strand);
                 if (!runs) {
                     dead.remove(strand);
                 }
@@ -327,59 +293,7 @@ final class Fence {
         death.askers.forEach((long asker) -> site.send(asker, new Stopped(strand.id, false)));
         death.askers.clear();
         death.toldStuck = 0;
-        Cell cell = regained.remove(strand);
-        if (cell != null) {
-            freeMonitor(strand, cell);
-        }
-    }
-
-    private void free(Strand strand) {
-        site.strands.remove(strand.id, strand);
-        strand.unpinAll();
-        while (strand.held != null) {
-            freeMonitor(strand, strand.held);
-        }
-        if (strand.stains != null) {
-            for (Cell.Stain stain : strand.stains) {
-
-                undo(stain.cell(), stain.fields(), janitor -> {}, () -> unstain(stain));
-            }
-            strand.stains = null;
-        }
-    }
-
-    private void unstain(Cell.Stain stain) {
-        List<Cell.Stain> all = Objects.requireNonNull(stains.get(stain.cell()));
-        all.remove(stain);
-        stain.cell().stains--;
-        if (all.isEmpty()) {
-            stains.remove(stain.cell());
-        }
-        site.cells.leave(stain.cell());
-    }
-
-    private void freeMonitor(Strand strand, Cell cell) {
-        undo(cell, cell.heldTouched, janitor -> site.monitors.transfer(strand, janitor, cell), () -> {
-            if (cell.holderNotified) {
-                site.monitors.signal(cell, false);
-            }
-            site.monitors.free(Objects.requireNonNull(cell.holder), cell);
-        });
-    }
-
-    /** Restoring runs application code, such as hashCode, so it takes a thread. Both callbacks run under the lock. */
-    private void undo(Cell cell, long fields, Consumer<Strand> first, Runnable then) {
-        if (fields == 0 || cell.discarded || site.expelled() != null) {
-            then.run();
-            return;
-        }
-        first.accept(site.origin.chore(janitor -> {
-            site.saves.rollBack(janitor, cell, fields, () -> {});
-            janitor.await(() -> {
-                then.run();
-                return true;
-            });
-        }));
+        site.rollbacks.stopped(strand);
     }
 
     private void setAttention(boolean wanted) {

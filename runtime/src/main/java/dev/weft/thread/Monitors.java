@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The monitors of this node's objects. A monitor has one holder, named by thread ID, and passes straight to the head of
  * its queue. Re-entries are counted in the {@link Footprint}, and never come here.
  *
- * <p>A dead thread's exits release nothing: {@link Fence} frees its monitors.
+ * <p>A dead thread's exits release nothing: {@link Rollbacks} frees its monitors once it is fenced.
  */
 final class Monitors {
     private final Site site;
@@ -164,7 +164,7 @@ final class Monitors {
         }
         strand.block(() -> {
             if (!cell.discarded && site.expelled() == null && take(strand, cell)) {
-                site.fence.freeWhenStopped(strand, cell);
+                site.rollbacks.freeWhenStopped(strand, cell);
                 return true;
             }
             if (!cell.discarded && !strand.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {

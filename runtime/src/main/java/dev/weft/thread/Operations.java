@@ -99,12 +99,12 @@ final class Operations {
             if (frame.body == cell.body) {
                 cell.mustStay = mustStay;
                 if (mustStay && strand.pins > 0) {
-                    strand.pinTo(cell);
+                    site.cells.pin(strand, cell);
                 }
                 if (cell.holder == strand) {
                     cell.heldTouched |= frame.touched();
                 } else if (strand.death != null && frame.touched() != 0) {
-                    site.fence.stain(strand, cell, frame.touched());
+                    site.rollbacks.stain(strand, cell, frame.touched());
                 }
             }
             if (strand.death == null) {

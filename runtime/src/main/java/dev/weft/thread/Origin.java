@@ -102,7 +102,7 @@ final class Origin {
             strand.thread = null;
             if (strand.death == null) {
                 site.strands.remove(strand.id);
-                strand.unpinAll();
+                site.cells.unpinAll(strand);
                 end(life, value, thrown);
             } else if (thrown instanceof ThreadFailedError) {
                 end(life, null, thrown);
@@ -206,7 +206,7 @@ final class Origin {
         Life life = Objects.requireNonNull(strand.life);
         if (life.ordinary && strand.death == null && strand.thread != null && !strand.thread.isAlive()) {
             site.strands.remove(strand.id);
-            strand.unpinAll();
+            site.cells.unpinAll(strand);
             end(life, null, null);
         }
         return life.isDone();

@@ -90,11 +90,11 @@ final class Saves {
     /** The fields that other threads may have changed and that this frame must not save. */
     private long unreleased(Frame frame) {
         Cell cell = frame.cell;
-        if (cell.holder == null && cell.stains == 0) {
+        if (cell.holder == null && cell.stains == null) {
             return 0;
         }
         try (var _ = site.loop.lock()) {
-            long fields = site.fence.stained(cell);
+            long fields = cell.stained();
             return cell.holder == null || cell.holder == frame.strand ? fields : fields | cell.touchedBy(cell.holder);
         }
     }

@@ -49,6 +49,7 @@ final class Site {
     final Saves saves = new Saves(this);
     final Interrupts interrupts = new Interrupts(this);
     final Fence fence = new Fence(this);
+    final Rollbacks rollbacks = new Rollbacks(this);
     final Origin origin = new Origin(this);
     final Joins joins = new Joins(this);
     final Causality causality = new Causality(this);

@@ -5,7 +5,6 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -126,7 +125,8 @@ final class Strand implements Loop.Gate {
     @Nullable
     Strand nextActive;
 
-    private @Nullable Strand previousActive;
+    @Nullable
+    Strand previousActive;
 
     volatile boolean mounted;
     private boolean blocked;
@@ -234,6 +234,11 @@ final class Strand implements Loop.Gate {
         }
     }
 
+    /** Whether this is the origin of a thread that the runtime started, which does not outlive its failure. */
+    boolean isStarted() {
+        return life != null && !life.ordinary;
+    }
+
     boolean isBlocked() {
         return blocked;
     }
@@ -278,29 +283,6 @@ final class Strand implements Loop.Gate {
         wake();
     }
 
-    /** The strand leaves a frame while it holds an application lock, which may be in that cell. */
-    void pinTo(Cell cell) {
-        if (pinned == null) {
-            pinned = new LinkedHashSet<>();
-        }
-        if (pinned.add(cell)) {
-            site.cells.use(cell);
-        }
-    }
-
-    /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
-    void unpinAll() {
-        Set<Cell> cells = pinned;
-        pinned = null;
-        for (Cell cell : cells == null ? Set.<Cell>of() : cells) {
-            if (pins > 0) {
-                site.cells.discard(cell, "thread " + id + " ended holding a lock inside " + cell.ref);
-            }
-            site.cells.leave(cell);
-        }
-        pins = 0;
-    }
-
     /** Gives a Java thread of the runtime's the ID as its name, which logs show. Most never log, so it is done late. */
     void label() {
         Thread running = thread;
@@ -339,30 +321,13 @@ final class Strand implements Loop.Gate {
         Cell now = blocked || frame == null ? null : frame.cell;
         if (before != now) {
             if (before != null) {
-                leaveActive(before);
+                before.deactivate(this);
             }
             if (now != null) {
-                nextActive = now.active;
-                if (nextActive != null) {
-                    nextActive.previousActive = this;
-                }
-                now.active = this;
+                now.activate(this);
             }
             activeIn = now;
         }
-    }
-
-    private void leaveActive(Cell cell) {
-        if (previousActive == null) {
-            cell.active = nextActive;
-        } else {
-            previousActive.nextActive = nextActive;
-        }
-        if (nextActive != null) {
-            nextActive.previousActive = previousActive;
-        }
-        previousActive = null;
-        nextActive = null;
     }
 
     /** Whether another thread is reading or restoring the whole state of the object that this one runs in. */

@@ -14,23 +14,13 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The thread runtime of one process, across its incarnations. */
 public final class ThreadRuntime implements Threads {
-    /** A dead thread that swallows its error outside all shared calls and monitors is stopped after this. */
-    private static final long LAST_WORDS_NANOS = 5_000 * Limits.MILLI;
-
     /** A thread that has made this many runtime calls without parking may be recursing without end. */
     private static final int STEPS_BEFORE_PROBE = 256;
 
@@ -42,11 +32,8 @@ public final class ThreadRuntime implements Threads {
     @SuppressWarnings("ThreadLocalUsage") // the simulation runs many runtimes in one JVM
     private final ThreadLocal<@Nullable Strand> strands = new ThreadLocal<>();
 
-    /** Null between incarnations. */
-    private @Nullable Site site;
-
-    private final List<Thread> awaitingSite = new ArrayList<>();
-    private String lastExpulsion = "this process has not joined the cluster";
+    private final CurrentSite current;
+    private final OtherThreads others;
 
     /**
      * Call under the loop lock, before the member joins.
@@ -65,29 +52,33 @@ public final class ThreadRuntime implements Threads {
         this.loop = loop;
         this.membership = membership;
         this.loader = loader;
+        this.current = new CurrentSite(loop);
+        this.others = new OtherThreads(this, current, loop);
         this.application = application.apply(this);
-        links.handle(Links.Lane.THREADS, (from, in) -> onSite(site -> site.receive(from, Message.read(in), false)));
-        links.handle(Links.Lane.URGENT, (from, in) -> onSite(site -> site.receive(from, Message.read(in), true)));
+        links.handle(
+                Links.Lane.THREADS,
+                (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in), false)));
+        links.handle(
+                Links.Lane.URGENT, (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in), true)));
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {
-                site = new Site(ThreadRuntime.this, loop, links, membership, shards);
-                awaitingSite.forEach(LockSupport::unpark);
+                current.begin(new Site(ThreadRuntime.this, loop, links, membership, shards));
             }
 
             @Override
             public void viewChanged(View before, View now) {
-                onSite(site -> site.viewChanged(before, now));
+                current.ifPresent(site -> site.viewChanged(before, now));
             }
 
             @Override
             public void leaseRegained() {
-                onSite(Site::wakeStalled);
+                current.ifPresent(Site::wakeStalled);
             }
 
             @Override
             public void expelled(String reason) {
-                expel(reason);
+                current.end(reason);
             }
         });
         if (shards != null) {
@@ -98,7 +89,7 @@ public final class ThreadRuntime implements Threads {
     private final class ShardEvents implements Shards.Listener {
         @Override
         public void serving(int shard, byte @Nullable [] note) {
-            onSite(site -> {
+            current.ifPresent(site -> {
                 site.loans.serving(shard, note);
                 site.ledger.advanced(shard);
                 site.wakeStalled();
@@ -107,6 +98,7 @@ public final class ThreadRuntime implements Threads {
 
         @Override
         public void saved(int shard) {
+            Site site = current.get();
             if (site != null) {
                 site.ledger.advanced(shard);
 
@@ -116,30 +108,18 @@ public final class ThreadRuntime implements Threads {
 
         @Override
         public byte[] handOver(int shard) {
-            return Objects.requireNonNull(site).loans.handOver(shard);
+            return Objects.requireNonNull(current.get()).loans.handOver(shard);
         }
-    }
-
-    private void expel(String reason) {
-        lastExpulsion = reason;
-        onSite(site -> site.expel(reason));
-        site = null;
     }
 
     /** Fails every thread, because the member is leaving. Under the lock. */
     public void close() {
-        expel("this process has left the cluster");
-    }
-
-    private void onSite(Consumer<Site> action) {
-        if (site != null) {
-            action.accept(site);
-        }
+        current.end("this process has left the cluster");
     }
 
     @Nullable
     Site site() {
-        return site;
+        return current.get();
     }
 
     Application application() {
@@ -159,14 +139,19 @@ public final class ThreadRuntime implements Threads {
 
     /** Whether no thread is inside a shared call or monitor here, so that leaving needs no barrier. Under the lock. */
     public boolean isIdle() {
+        Site site = current.get();
         return site == null
                 || site.strands.values().stream().noneMatch(strand -> strand.isInside() || strand.held != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
     public boolean isBusy(long member) {
-        awaitViewOf(new ThreadId(member, 0));
-        return awaitAnswer(withSite(site -> site.joins.askBusy(member)).reply()).yes();
+        return others.isBusy(member);
+    }
+
+    /** Whether the calling Java thread is a logical thread already. */
+    boolean isAttached() {
+        return strands.get() != null;
     }
 
     /** The calling thread's strand. An ordinary thread that has left its failure behind gets a new one. */
@@ -179,7 +164,7 @@ public final class ThreadRuntime implements Threads {
             return strand;
         }
         long askedNanos = loop.nanoTime();
-        Strand attached = withSite(site -> site.origin.attach());
+        Strand attached = current.await(site -> site.origin.attach());
         attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
         strands.set(attached);
         return attached;
@@ -195,43 +180,6 @@ public final class ThreadRuntime implements Threads {
                 strand.clearInterrupt();
             }
             return true;
-        }
-    }
-
-    /** Runs the action under the lock, waiting for the member to rejoin if it has to. */
-    private <T> T withSite(Function<Site, T> action) {
-        try (var _ = loop.lock()) {
-            if (site != null) {
-                return action.apply(site);
-            }
-        }
-        Thread thread = Thread.currentThread();
-        long deadline = loop.nanoTime() + Limits.REJOIN_NANOS;
-        boolean interrupted = false;
-        try (var _ = loop.lock()) {
-            awaitingSite.add(thread);
-            loop.schedule(Limits.REJOIN_NANOS, () -> LockSupport.unpark(thread));
-        }
-        try {
-            while (true) {
-                try (var _ = loop.lock()) {
-                    if (site != null) {
-                        return action.apply(site);
-                    }
-                    if (loop.nanoTime() - deadline >= 0) {
-                        throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);
-                    }
-                }
-                LockSupport.park(this);
-                interrupted |= Thread.interrupted();
-            }
-        } finally {
-            try (var _ = loop.lock()) {
-                awaitingSite.remove(thread);
-            }
-            if (interrupted) {
-                thread.interrupt();
-            }
         }
     }
 
@@ -400,7 +348,7 @@ public final class ThreadRuntime implements Threads {
             try (var _ = loop.lock()) {
                 strand.pins += change;
                 if (strand.pins <= 0) {
-                    strand.unpinAll();
+                    strand.site.cells.unpinAll(strand);
                 }
             }
         }
@@ -415,7 +363,7 @@ public final class ThreadRuntime implements Threads {
                 if (strand.frame != null || strand.footprint.size() > 0) {
                     strand.await(() -> true);
                 }
-            } else if (mustStop(strand, death)) {
+            } else if (death.mustStop(strand, loop.nanoTime())) {
                 throw strand.failure(death);
             }
         }
@@ -424,26 +372,13 @@ public final class ThreadRuntime implements Threads {
         }
     }
 
-    private boolean mustStop(Strand strand, Death death) {
-        if (strand.isInside()) {
-            return !death.thrown || skipsHandlers(death);
-        }
-        return strand.life != null
-                && !strand.life.ordinary
-                && (!death.thrown || loop.nanoTime() - death.atNanos > LAST_WORDS_NANOS);
-    }
-
     @Override
     public void pollInHandler() {
         Strand strand = strands.get();
         Death death = strand == null ? null : strand.death;
-        if (strand != null && death != null && strand.isInside() && skipsHandlers(death)) {
+        if (strand != null && death != null && strand.isInside() && death.skipsHandlers(loop.nanoTime())) {
             throw strand.failure(death);
         }
-    }
-
-    private boolean skipsHandlers(Death death) {
-        return death.skipHandlers || loop.nanoTime() - death.atNanos > Limits.GRACE_NANOS;
     }
 
     @Override
@@ -503,115 +438,21 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
-        beforeActingOnAnother();
-        long deadline = loop.nanoTime() + Limits.START_WAIT_NANOS;
-        while (true) {
-            Optional<Life> started = withSite(site ->
-                    site.origin.admits() ? Optional.of(site.origin.start(name, task, encoder)) : Optional.empty());
-            if (started.isPresent()) {
-                return started.get();
-            }
-            if (loop.nanoTime() - deadline > 0) {
-                throw new RefusedError(
-                        "Weft.start found no room for 30 s: the cluster is overloaded, or this process has "
-                                + Limits.LIVE_THREADS + " live threads, which is the limit. Start fewer at a time.");
-            }
-            try {
-                strand().pause(Limits.MILLI);
-            } catch (ThreadFailedError e) {
-                beforeActingOnAnother();
-            }
-        }
-    }
-
-    /** A dead thread has no effect on others, and a live one lets nothing unsaved escape to them. */
-    private void beforeActingOnAnother() {
-        if (strands.get() != null) {
-            strand().checkAlive();
-            expose();
-        }
+        return others.start(name, task, encoder);
     }
 
     @Override
     public void interrupt(ThreadId thread) {
-        beforeActingOnAnother();
-        awaitViewOf(thread);
-        awaitAnswer(withSite(site -> site.interrupts.send(thread)));
+        others.interrupt(thread);
     }
 
     @Override
     public boolean isAlive(ThreadId thread) {
-        beforeActingOnAnother();
-        awaitViewOf(thread);
-        return awaitAnswer(withSite(site -> site.joins.ask(thread, true)).reply())
-                .yes();
-    }
-
-    /**
-     * An ID can come from outside, ahead of the view that has its origin, which would pass for evicted. A member that
-     * still has its lease after this long has seen every such view, so then the origin never was.
-     */
-    private void awaitViewOf(ThreadId thread) {
-        if (withSite(here -> here.view().epoch() < thread.origin())) {
-            Strand strand = strand();
-            long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
-            strand.await(() -> {
-                strand.site.stall(strand);
-                return strand.site.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
-            });
-        }
-    }
-
-    private static <T> T awaitAnswer(CompletableFuture<T> answer) {
-        try {
-            return answer.join();
-        } catch (CompletionException e) {
-            throw new ThreadFailedError(
-                    "" + Objects.requireNonNull(e.getCause()).getMessage());
-        }
+        return others.isAlive(thread);
     }
 
     @Override
     public Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
-        beforeActingOnAnother();
-        awaitViewOf(thread);
-        Site here = withSite(site -> site);
-        Joins.Query query = null;
-        try {
-            Life local;
-            try (var _ = loop.lock()) {
-                local = thread.origin() == here.self ? here.origin.find(thread) : null;
-                query = local == null ? here.joins.ask(thread, false) : null;
-            }
-            if (query == null) {
-                Objects.requireNonNull(local).await(nanos);
-                return local;
-            }
-            return outcome(
-                    thread,
-                    nanos == Long.MAX_VALUE
-                            ? query.reply().get()
-                            : query.reply().get(nanos, TimeUnit.NANOSECONDS));
-        } catch (ExecutionException e) {
-            throw new ThreadFailedError(
-                    "" + Objects.requireNonNull(e.getCause()).getMessage());
-        } catch (InterruptedException e) {
-            poll(); // a dead thread is woken by an interrupt
-            throw e;
-        } finally {
-            if (query != null) {
-                try (var _ = loop.lock()) {
-                    here.joins.cancel(query);
-                }
-            }
-        }
-    }
-
-    private static Outcome outcome(ThreadId thread, Reply reply) {
-        return switch (reply.kind()) {
-            case DONE -> Life.ended(thread, null, null, reply.payload().length == 0 ? null : reply.payload());
-            case FAILED -> Life.ended(thread, null, new ThreadFailedError(reply.text()), null);
-            case REFUSED, MOVED -> throw new RefusedError(reply.text());
-        };
+        return others.join(thread, nanos);
     }
 }

@@ -1,0 +1,81 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The site of this process's present incarnation. Between incarnations there is none, and threads wait for the next. */
+final class CurrentSite {
+    private final Loop loop;
+    private final List<Thread> awaitingSite = new ArrayList<>();
+    private @Nullable Site site;
+    private String lastExpulsion = "this process has not joined the cluster";
+
+    CurrentSite(Loop loop) {
+        this.loop = loop;
+    }
+
+    void begin(Site joined) {
+        site = joined;
+        awaitingSite.forEach(LockSupport::unpark);
+    }
+
+    void end(String reason) {
+        lastExpulsion = reason;
+        ifPresent(ended -> ended.expel(reason));
+        site = null;
+    }
+
+    @Nullable
+    Site get() {
+        return site;
+    }
+
+    void ifPresent(Consumer<Site> action) {
+        if (site != null) {
+            action.accept(site);
+        }
+    }
+
+    /** Runs the action under the lock, waiting for the member to rejoin if it has to. Call without the lock. */
+    <T> T await(Function<Site, T> action) {
+        try (var _ = loop.lock()) {
+            if (site != null) {
+                return action.apply(site);
+            }
+        }
+        Thread thread = Thread.currentThread();
+        long deadline = loop.nanoTime() + Limits.REJOIN_NANOS;
+        boolean interrupted = false;
+        try (var _ = loop.lock()) {
+            awaitingSite.add(thread);
+            loop.schedule(Limits.REJOIN_NANOS, () -> LockSupport.unpark(thread));
+        }
+        try {
+            while (true) {
+                try (var _ = loop.lock()) {
+                    if (site != null) {
+                        return action.apply(site);
+                    }
+                    if (loop.nanoTime() - deadline >= 0) {
+                        throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);
+                    }
+                }
+                LockSupport.park(this);
+                interrupted |= Thread.interrupted();
+            }
+        } finally {
+            try (var _ = loop.lock()) {
+                awaitingSite.remove(thread);
+            }
+            if (interrupted) {
+                thread.interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Threads.Outcome;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a thread does to other threads, as {@link Threads} describes it. Each method may block, and runs without the lock. */
+final class OtherThreads {
+    private final ThreadRuntime runtime;
+    private final CurrentSite current;
+    private final Loop loop;
+
+    OtherThreads(ThreadRuntime runtime, CurrentSite current, Loop loop) {
+        this.runtime = runtime;
+        this.current = current;
+        this.loop = loop;
+    }
+
+    Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
+        beforeActingOnAnother();
+        long deadline = loop.nanoTime() + Limits.START_WAIT_NANOS;
+        while (true) {
+            Optional<Life> started = current.await(site ->
+                    site.origin.admits() ? Optional.of(site.origin.start(name, task, encoder)) : Optional.empty());
+            if (started.isPresent()) {
+                return started.get();
+            }
+            if (loop.nanoTime() - deadline > 0) {
+                throw new RefusedError(
+                        "Weft.start found no room for 30 s: the cluster is overloaded, or this process has "
+                                + Limits.LIVE_THREADS + " live threads, which is the limit. Start fewer at a time.");
+            }
+            try {
+                runtime.strand().pause(Limits.MILLI);
+            } catch (ThreadFailedError e) {
+                beforeActingOnAnother();
+            }
+        }
+    }
+
+    void interrupt(ThreadId thread) {
+        beforeActingOnAnother();
+        awaitViewOf(thread);
+        awaitAnswer(current.await(site -> site.interrupts.send(thread)));
+    }
+
+    boolean isAlive(ThreadId thread) {
+        beforeActingOnAnother();
+        awaitViewOf(thread);
+        return awaitAnswer(current.await(site -> site.joins.ask(thread, true)).reply())
+                .yes();
+    }
+
+    Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
+        beforeActingOnAnother();
+        awaitViewOf(thread);
+        Site here = current.await(site -> site);
+        Joins.Query query = null;
+        try {
+            Life local;
+            try (var _ = loop.lock()) {
+                local = thread.origin() == here.self ? here.origin.find(thread) : null;
+                query = local == null ? here.joins.ask(thread, false) : null;
+            }
+            if (query == null) {
+                Objects.requireNonNull(local).await(nanos);
+                return local;
+            }
+            return outcome(
+                    thread,
+                    nanos == Long.MAX_VALUE
+                            ? query.reply().get()
+                            : query.reply().get(nanos, TimeUnit.NANOSECONDS));
+        } catch (ExecutionException e) {
+            throw new ThreadFailedError(
+                    "" + Objects.requireNonNull(e.getCause()).getMessage());
+        } catch (InterruptedException e) {
+            runtime.poll(); // a dead thread is woken by an interrupt
+            throw e;
+        } finally {
+            if (query != null) {
+                try (var _ = loop.lock()) {
+                    here.joins.cancel(query);
+                }
+            }
+        }
+    }
+
+    boolean isBusy(long member) {
+        awaitViewOf(new ThreadId(member, 0));
+        return awaitAnswer(current.await(site -> site.joins.askBusy(member)).reply())
+                .yes();
+    }
+
+    /** A dead thread has no effect on others, and a live one lets nothing unsaved escape to them. */
+    private void beforeActingOnAnother() {
+        if (runtime.isAttached()) {
+            runtime.strand().checkAlive();
+            runtime.expose();
+        }
+    }
+
+    /**
+     * An ID can come from outside, ahead of the view that has its origin, which would pass for evicted. A member that
+     * still has its lease after this long has seen every such view, so then the origin never was.
+     */
+    private void awaitViewOf(ThreadId thread) {
+        if (current.await(here -> here.view().epoch() < thread.origin())) {
+            Strand strand = runtime.strand();
+            long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
+            strand.await(() -> {
+                strand.site.stall(strand);
+                return strand.site.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
+            });
+        }
+    }
+
+    private static <T> T awaitAnswer(CompletableFuture<T> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            throw new ThreadFailedError(
+                    "" + Objects.requireNonNull(e.getCause()).getMessage());
+        }
+    }
+
+    private static Outcome outcome(ThreadId thread, Reply reply) {
+        return switch (reply.kind()) {
+            case DONE -> Life.ended(thread, null, null, reply.payload().length == 0 ? null : reply.payload());
+            case FAILED -> Life.ended(thread, null, new ThreadFailedError(reply.text()), null);
+            case REFUSED, MOVED -> throw new RefusedError(reply.text());
+        };
+    }
+}

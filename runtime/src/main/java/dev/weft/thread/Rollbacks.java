@@ -1,0 +1,102 @@
+package dev.weft.thread;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Clears up after dead threads: undoes what they had not saved, and then frees their monitors. {@link Fence} says when.
+ *
+ * <p>Restoring runs application code, such as hashCode, so it takes a thread of the runtime's own, a janitor. The janitor
+ * takes over the dead thread's hold, so nobody gets the monitor before the state is back.
+ */
+final class Rollbacks {
+    private final Site site;
+
+    /** Monitors that dead waiters regained only to run their handlers. */
+    private final Map<Strand, Cell> regained = new HashMap<>();
+
+    Rollbacks(Site site) {
+        this.site = site;
+    }
+
+    void freeWhenStopped(Strand strand, Cell cell) {
+        regained.put(strand, cell);
+    }
+
+    /** A dead strand leaves fields that it may have changed without the monitor. */
+    void stain(Strand strand, Cell cell, long fields) {
+        Cell.Stain stain = new Cell.Stain(cell, fields);
+        site.cells.use(cell);
+        if (strand.stains == null) {
+            strand.stains = new ArrayList<>();
+        }
+        strand.stains.add(stain);
+        cell.addStain(stain);
+    }
+
+    /** The dead strand has left all shared calls and monitors here. */
+    void stopped(Strand strand) {
+        Cell cell = regained.remove(strand);
+        if (cell != null) {
+            freeMonitor(strand, cell);
+        }
+    }
+
+    /** No part of the dead strand can run anywhere. May be called again. */
+    void fenced(Strand strand) {
+        site.cells.unpinAll(strand);
+        while (strand.held != null) {
+            freeMonitor(strand, strand.held);
+        }
+        if (strand.stains != null) {
+            strand.stains.forEach(this::wipe);
+            strand.stains = null;
+        }
+    }
+
+    private void wipe(Cell.Stain stain) {
+        Cell cell = stain.cell();
+        Runnable forget = () -> {
+            cell.removeStain(stain);
+            site.cells.leave(cell);
+        };
+        if (needsUndoing(cell, stain.fields())) {
+            undo(cell, stain.fields(), () -> {}, _ -> forget.run());
+        } else {
+            forget.run();
+        }
+    }
+
+    private void freeMonitor(Strand strand, Cell cell) {
+        if (needsUndoing(cell, cell.heldTouched)) {
+            Strand janitor = undo(cell, cell.heldTouched, () -> {}, holder -> passOn(holder, cell));
+            site.monitors.transfer(strand, janitor, cell);
+        } else {
+            passOn(strand, cell);
+        }
+    }
+
+    private void passOn(Strand holder, Cell cell) {
+        if (cell.holderNotified) {
+            site.monitors.signal(cell, false);
+        }
+        site.monitors.free(holder, cell);
+    }
+
+    private boolean needsUndoing(Cell cell, long fields) {
+        return fields != 0 && !cell.discarded && site.expelled() == null;
+    }
+
+    /** Starts a janitor that puts the fields back. Both actions run under the lock, with no save under way for the first. */
+    Strand undo(Cell cell, long fields, Runnable first, Consumer<Strand> last) {
+        return site.origin.chore(janitor -> {
+            site.saves.rollBack(janitor, cell, fields, first);
+            janitor.await(() -> {
+                last.accept(janitor);
+                return true;
+            });
+        });
+    }
+}

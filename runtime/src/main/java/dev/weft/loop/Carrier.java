@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  * watchdog changes it only by compare-and-set, so a flag never lands on a later stretch.
  */
 final class Carrier {
-    /** A virtual thread's frames live here while it runs, and a chain can call back into one node thousands of times. */
-    private static final long STACK_BYTES = 16 << 20;
+    /**
+     * A virtual thread's frames live here while it runs. With more, it could build a stack that cannot park, since G1
+     * refuses one of over half a region, and it would overflow halfway through a protocol step.
+     */
+    private static final long STACK_BYTES = 1 << 20;
 
     private static final long RUNNING = 1;
 

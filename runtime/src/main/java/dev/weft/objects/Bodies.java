@@ -8,6 +8,7 @@ import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's side: makes, loads and saves bodies, and runs requests on them. */
@@ -55,10 +56,11 @@ final class Bodies implements Application {
     }
 
     @Override
-    public Object load(Ref ref, byte[] state) {
+    public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         Object body = identity.type.blank(identity);
         identity.body = body;
+        bind.accept(body);
         catalog.filling(body, () -> {
             values.load(body, state);
             return 0;
@@ -117,6 +119,6 @@ final class Bodies implements Application {
     @Override
     public boolean mustStay(Object body) {
         Identity identity = Identity.require(body);
-        return identity.spawned || identity.holdsLocks() || identity.type.usesTransients(body);
+        return identity.spawned || identity.holdsLocks() || identity.type.hasUnsavedState(body);
     }
 }

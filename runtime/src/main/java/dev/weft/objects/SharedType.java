@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
@@ -40,6 +41,7 @@ public final class SharedType {
     private final Map<String, Operation> byKey = new HashMap<>();
     private final Long2ObjectOpenHashMap<Operation> byId = new Long2ObjectOpenHashMap<>();
     private final List<Field> transients = new ArrayList<>();
+    private final List<Field> stampedLocks = new ArrayList<>();
 
     /** An instance whose fields stay blank, to compare with. */
     private final Object unused;
@@ -123,6 +125,9 @@ public final class SharedType {
                 if (Modifier.isTransient(field.getModifiers())) {
                     field.setAccessible(true);
                     transients.add(field);
+                } else if (field.getType() == StampedLock.class) {
+                    field.setAccessible(true);
+                    stampedLocks.add(field);
                 }
             }
         }
@@ -165,9 +170,14 @@ public final class SharedType {
         return blank(new Identity(this, ref));
     }
 
-    /** Whether any transient field is other than null, zero or false. */
-    boolean usesTransients(Object body) {
+    /** Whether a stamp is out, or any transient field is other than null, zero or false. */
+    boolean hasUnsavedState(Object body) {
         try {
+            for (Field field : stampedLocks) {
+                if (field.get(body) instanceof StampedLock lock && (lock.isWriteLocked() || lock.isReadLocked())) {
+                    return true;
+                }
+            }
             for (Field field : transients) {
                 if (field.getType().isPrimitive()
                         ? !field.get(body).equals(field.get(unused))

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import java.util.function.Consumer;
 
 /**
  * What the thread runtime needs of application code; requests, replies and state are only bytes to it. Called on the
@@ -10,8 +11,11 @@ public interface Application {
     /** Runs the constructor of {@code frame.ref()}, and calls {@link Frame#bind} before any code can use the body. */
     Object construct(Frame frame) throws Throwable;
 
-    /** A body with that saved state. Runs no constructor. Throws if this version of the class would misread it. */
-    Object load(Ref ref, byte[] state);
+    /**
+     * A body with that saved state. Runs no constructor. Throws if this version of the class would misread it. If
+     * loading runs application code, such as a comparator, {@code bind} is given the body first.
+     */
+    Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
     /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. */
     byte[] invoke(Frame frame, byte[] request);

@@ -56,6 +56,12 @@ final class Cell {
     @Nullable
     Strand maker;
 
+    /** The maker is loading the body. Code that this runs may call back into it, and nothing is saved meanwhile. */
+    boolean loading;
+
+    /** Loading has called other objects, so it is costly, and the body's fields are filled but for its collections. */
+    boolean loadCalled;
+
     /** Turns the state into bytes or back. There is one at a time. */
     @Nullable
     Strand saver;

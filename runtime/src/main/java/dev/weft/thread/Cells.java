@@ -105,7 +105,7 @@ final class Cells {
     }
 
     private void keepOrDrop(Cell cell, int bytes) {
-        if (bytes < COSTLY_BYTES && !cell.exposed) {
+        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.loadCalled) {
             drop(cell);
             return;
         }

@@ -7,6 +7,9 @@ final class Limits {
     /** Nested calls of one thread, across all nodes. */
     static final int CALL_DEPTH = 2_000;
 
+    /** Java frames of one thread on one member, the runtime's included. */
+    static final int STACK_FRAMES = 60_000;
+
     /** Live threads started by one process. Past this, a start waits for room. */
     static final int LIVE_THREADS = 200_000;
 

@@ -121,18 +121,19 @@ final class Operations {
             if (!site.causality.meet(strand, cell)) {
                 return false;
             }
-            if (cell.body != null && (cell.maker == null || cell.maker == strand)) {
+            if (cell.body != null && (cell.maker == null || cell.maker == strand || letsIn(cell, strand))) {
                 then.run();
                 return true;
             }
             if (cell.maker == strand) {
-                throw new RefusedError(cell.ref + " was called while it was being loaded. A hashCode, equals or"
-                        + " compareTo that its state runs must not call back into it.");
+                throw new RefusedError(cell.ref + " was called before the constructor of its superclass had begun.");
             }
             if (cell.maker != null) {
                 return cell.sleep(strand);
             }
             cell.maker = strand;
+            cell.loading = cell.history != null;
+            cell.loadCalled = false;
             mine[0] = true;
             return true;
         });
@@ -142,15 +143,45 @@ final class Operations {
         Object body = null;
         try {
             byte[] state = cell.state();
-            body = state == null ? construct(strand, cell) : site.app.load(cell.ref, state);
+            body = state == null ? construct(strand, cell) : load(strand, cell, state);
         } finally {
             try (var _ = site.loop.lock()) {
                 cell.body = body;
                 cell.maker = null;
+                cell.loading = false;
                 cell.wakeSleepers();
             }
         }
         make(strand, cell, then);
+    }
+
+    /** Objects that are keys in each other's collections call each other to load, and would wait for ever. */
+    private static boolean letsIn(Cell cell, Strand strand) {
+        return strand.loading && cell.loading && cell.loadCalled;
+    }
+
+    /** The strand is about to call an object. */
+    void calling(Strand strand) {
+        Cell cell = strand.filling;
+        if (cell != null && !cell.loadCalled) {
+            try (var _ = site.loop.lock()) {
+                cell.loadCalled = true;
+                cell.wakeSleepers();
+            }
+        }
+    }
+
+    private Object load(Strand strand, Cell cell, byte[] state) {
+        Cell outer = strand.filling;
+        boolean wasLoading = strand.loading;
+        strand.filling = cell;
+        strand.loading = true;
+        try {
+            return site.app.load(cell.ref, state, body -> cell.body = body);
+        } finally {
+            strand.filling = outer;
+            strand.loading = wasLoading;
+        }
     }
 
     private Object construct(Strand strand, Cell cell) {

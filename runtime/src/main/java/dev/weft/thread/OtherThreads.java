@@ -78,11 +78,7 @@ final class OtherThreads {
                 Objects.requireNonNull(local).await(nanos);
                 return local;
             }
-            return outcome(
-                    thread,
-                    nanos == Long.MAX_VALUE
-                            ? query.reply().get()
-                            : query.reply().get(nanos, TimeUnit.NANOSECONDS));
+            return outcome(thread, answer(query, nanos));
         } catch (ExecutionException e) {
             throw new ThreadFailedError(
                     "" + Objects.requireNonNull(e.getCause()).getMessage());
@@ -134,6 +130,21 @@ final class OtherThreads {
             throw new ThreadFailedError(
                     "" + Objects.requireNonNull(e.getCause()).getMessage());
         }
+    }
+
+    /** A thread that has ended is joined however short the limit is, though the answer takes a round trip. */
+    private Reply answer(Joins.Query query, long nanos)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (nanos != Long.MAX_VALUE) {
+            try {
+                return query.reply().get(nanos, TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (isAlive(query.thread())) {
+                    throw new TimeoutException("thread " + query.thread() + " has not ended");
+                }
+            }
+        }
+        return query.reply().get();
     }
 
     private static Outcome outcome(ThreadId thread, Reply reply) {

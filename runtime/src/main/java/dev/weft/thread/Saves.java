@@ -29,7 +29,7 @@ final class Saves {
     /** The holder leaves the monitor, or waits. */
     void release(Strand strand, Cell cell) {
         strand.checkAlive();
-        if (cell.touchedBy(strand) != 0 && cell.history != null) {
+        if (cell.touchedBy(strand) != 0 && cell.history != null && !cell.loading) {
             save(strand, cell, body -> site.app.save(body));
             cell.heldTouched = 0;
             for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
@@ -43,7 +43,10 @@ final class Saves {
     /** A call that starts beside unreleased writes notes the state, to tell later what it changed itself. */
     void entered(Frame frame) {
         Cell cell = frame.cell;
-        if (cell.holder == null || cell.holder == frame.strand || unreleased(frame) == 0) {
+        if (cell.holder == null
+                || cell.holder == frame.strand
+                || cell.saver == frame.strand
+                || unreleased(frame) == 0) {
             return;
         }
         frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
@@ -74,8 +77,8 @@ final class Saves {
 
     private void saveUnlocked(Frame frame) {
         Cell cell = frame.cell;
-        if (cell.history == null || frame.body != cell.body || cell.saver == frame.strand) {
-            return; // under construction, deleted, or called back from its own save
+        if (cell.history == null || frame.body != cell.body || cell.saver == frame.strand || cell.loading) {
+            return; // under construction, deleted, or called back from its own save or load
         }
         save(frame.strand, cell, body -> {
             long others = unreleased(frame);

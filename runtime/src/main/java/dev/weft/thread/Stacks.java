@@ -15,6 +15,19 @@ final class Stacks {
         sink = descend(DEPTH, 1, 2, 3, 4, 5);
     }
 
+    /**
+     * A virtual thread that parks moves its frames to the heap, where nothing else bounds them. Walking them is slow,
+     * so this is for once in many steps.
+     */
+    static void limit() {
+        if (Thread.currentThread().isVirtual()
+                && StackWalker.getInstance()
+                        .walk(frames -> frames.skip(Limits.STACK_FRAMES).findAny())
+                        .isPresent()) {
+            throw new StackOverflowError("over " + Limits.STACK_FRAMES + " nested methods in one process");
+        }
+    }
+
     private static long descend(int depth, long a, long b, long c, long d, long e) {
         return depth == 0 ? a : descend(depth - 1, b, c, d, e, a + 1) + a + b + c + d + e;
     }

@@ -76,6 +76,16 @@ final class Strand implements Loop.Gate {
     /** Runtime calls since the thread last parked. Own thread only. */
     int steps;
 
+    /** Runtime calls and yields since the depth of its stack was checked. Own thread only. */
+    int sinceDepthCheck;
+
+    /** The object whose state the strand is loading here, if any. Own thread only. */
+    @Nullable
+    Cell filling;
+
+    /** Whether the head is inside the loading of some object, on any member. */
+    boolean loading;
+
     /** The cell whose monitor the strand queues for or waits on. */
     @Nullable
     Cell awaited;
@@ -265,7 +275,7 @@ final class Strand implements Loop.Gate {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), contended, raised, deps, anchors);
+        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), loading, contended, raised, deps, anchors);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
@@ -276,6 +286,7 @@ final class Strand implements Loop.Gate {
         deps = baggage.deps();
         anchors = baggage.anchors();
         overloaded = baggage.overloaded();
+        loading = baggage.loading();
         if (baggage.interrupted()) {
             raise();
         }

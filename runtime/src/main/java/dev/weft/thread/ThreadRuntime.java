@@ -24,6 +24,14 @@ public final class ThreadRuntime implements Threads {
     /** A thread that has made this many runtime calls without parking may be recursing without end. */
     private static final int STEPS_BEFORE_PROBE = 256;
 
+    private static final int STEPS_BEFORE_DEPTH_CHECK = 4_096;
+
+    /** A yield ends a whole time slice, which counts as this many steps. */
+    private static final int STEPS_PER_SLICE = 128;
+
+    /** A chain that stays on one node never parks, so it yields this often to move its frames off the carrier. */
+    private static final int CALLS_BEFORE_YIELD = 64;
+
     private final Loop loop;
     private final Membership membership;
     private final ClassLoader loader;
@@ -161,6 +169,7 @@ public final class ThreadRuntime implements Threads {
             if (++strand.steps > STEPS_BEFORE_PROBE) {
                 Stacks.probe();
             }
+            count(strand, 1);
             return strand;
         }
         long askedNanos = loop.nanoTime();
@@ -168,6 +177,14 @@ public final class ThreadRuntime implements Threads {
         attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
         strands.set(attached);
         return attached;
+    }
+
+    private static void count(Strand strand, int steps) {
+        strand.sinceDepthCheck += steps;
+        if (strand.sinceDepthCheck > STEPS_BEFORE_DEPTH_CHECK) {
+            strand.sinceDepthCheck = 0;
+            Stacks.limit();
+        }
     }
 
     private boolean isReborn(Strand strand, Death death) {
@@ -205,6 +222,10 @@ public final class ThreadRuntime implements Threads {
         }
         strand.checkAlive();
         strand.site.saves.checkpoint(strand);
+        strand.site.operations.calling(strand);
+        if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
+            Thread.yield();
+        }
         strand.depth++;
         try {
             return perform(strand, Op.INVOKE, target, request).payload();
@@ -368,6 +389,9 @@ public final class ThreadRuntime implements Threads {
             }
         }
         if (loop.sliceUsed()) {
+            if (strand != null) {
+                count(strand, STEPS_PER_SLICE);
+            }
             Thread.yield();
         }
     }

@@ -122,7 +122,7 @@ public final class ForgetfulThreads implements Threads {
                     cell.constructing = null;
                 }
             } else if (cell.body == null) {
-                cell.body = application.load(frame.ref(), cell.state);
+                cell.body = application.load(frame.ref(), cell.state, _ -> {});
             }
             frame.bind(cell.body);
         }

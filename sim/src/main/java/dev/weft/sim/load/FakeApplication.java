@@ -7,6 +7,7 @@ import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.function.Consumer;
 
 /** The runtime's view of the application. A request names a step, and a reply is empty or names what was thrown. */
 final class FakeApplication implements Application {
@@ -35,7 +36,7 @@ final class FakeApplication implements Application {
     }
 
     @Override
-    public Object load(Ref ref, byte[] state) {
+    public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         return Body.read(state);
     }
 

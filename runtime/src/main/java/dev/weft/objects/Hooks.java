@@ -5,6 +5,7 @@ import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
+import dev.weft.values.Constants;
 import java.lang.invoke.MethodHandle;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,10 @@ public final class Hooks {
 
     public static void initialised(Class<?> shared, @Nullable String refusal) {
         Statics.check(shared, refusal);
+    }
+
+    public static void constant(@Nullable Object value, Class<?> owner) {
+        Constants.announce(value, owner);
     }
 
     @SuppressWarnings("DoNotCallSuggester")

@@ -5,9 +5,11 @@ import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
 import dev.weft.values.Fields;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ public final class Statics {
     public static String mutable(String field) {
         return "the static field " + field + " can change, and each process would have its own. Keep the value in a"
                 + " shared object, make it a constant (an array must be private, and only read), or mark it @PerProcess.";
+    }
+
+    /** The cause and the fix for a method that locks a class. */
+    public static String classLock(String method) {
+        return method + " is static synchronized or locks a class, which would exclude only threads of one process."
+                + " Lock a shared object instead, or mark the method @PerProcess.";
     }
 
     /** Runs at the end of the class's initialiser, when its constants have their values. */
@@ -49,8 +57,20 @@ public final class Statics {
     }
 
     private static @Nullable String cause(Class<?> type) {
-        if (type.isAnnotationPresent(PerProcess.class)) {
+        if (type.isAnnotationPresent(PerProcess.class) || !SharedObject.class.isAssignableFrom(type)) {
             return null;
+        }
+        Class<?> parent = Objects.requireNonNull(type.getSuperclass());
+        String inherited = cause(parent);
+        if (inherited != null) {
+            return "in its superclass " + parent.getName() + ", " + inherited;
+        }
+        for (Method method : type.getDeclaredMethods()) {
+            if (Modifier.isStatic(method.getModifiers())
+                    && Modifier.isSynchronized(method.getModifiers())
+                    && !method.isAnnotationPresent(PerProcess.class)) {
+                return classLock(method.getName());
+            }
         }
         for (Field field : type.getDeclaredFields()) {
             if (field.isSynthetic() || field.isAnnotationPresent(PerProcess.class)) {

@@ -4,10 +4,13 @@ import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,18 @@ class CollectionKind extends Kind {
     @Override
     @Nullable
     Object[] write(Object value, GraphWriter writer) {
+        @Nullable Object[] parts = partsOf(value);
+        if (is(SETTLES) && (value instanceof Map || value instanceof Set) && !isSorted(value)) {
+            writer.requireDistinct(parts, offset(), value instanceof Map ? 2 : 1);
+        }
+        return parts;
+    }
+
+    private static boolean isSorted(Object value) {
+        return value instanceof SortedMap || value instanceof SortedSet;
+    }
+
+    private @Nullable Object[] partsOf(Object value) {
         if (first == null && value instanceof Collection<?> elements) {
             return elements.toArray();
         }
@@ -99,6 +114,19 @@ class CollectionKind extends Kind {
                 elements.add(parts[i]);
             }
         }
+    }
+
+    /** Keys that have come to compare equal all stay, in their saved order, as they would in one process. */
+    @Override
+    boolean keepTies(Node node) {
+        if (first == null || !isSorted(node.value)) {
+            return false;
+        }
+        Comparator<Object> append = (_, _) -> 1;
+        first.set(ownerOfFirst(node.value), append);
+        settle(node);
+        first.set(ownerOfFirst(node.value), node.parts[0]);
+        return true;
     }
 
     @Override

@@ -5,18 +5,28 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
 import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sentinels such as {@code static final Object NONE = new Object()}. Code compares them with {@code ==}, which a copy
- * would fail, so they travel as the name of their field. Only an object with no state to lose is treated so, and only
- * if its own class or the class that holds it declares the field.
+ * would fail, so they travel as the name of their field. Only an object with no state to lose is treated so. Its field
+ * is looked for in its own class, in the class that holds it, and in the woven class that has announced it.
  */
-final class Constants {
+public final class Constants {
     static final String NAME = "=";
 
     /** A field may hold a sentinel inside a collection or two. */
     private static final int HOLDER_DISTANCE = 4;
+
+    /** By a constant's class: the class that declares each such constant. The maps are replaced, never changed. */
+    private static final ClassValue<AtomicReference<IdentityHashMap<Object, Class<?>>>> ANNOUNCED = new ClassValue<>() {
+        @Override
+        protected AtomicReference<IdentityHashMap<Object, Class<?>>> computeValue(Class<?> type) {
+            return new AtomicReference<>(new IdentityHashMap<>());
+        }
+    };
 
     private final Kinds kinds;
 
@@ -40,6 +50,17 @@ final class Constants {
         this.kinds = kinds;
     }
 
+    /** A class's initialiser is putting the value in one of its static final fields. */
+    public static void announce(@Nullable Object value, Class<?> owner) {
+        if (value != null && (value.getClass() == Object.class || !Internals.isJdk(value.getClass()))) {
+            ANNOUNCED.get(value.getClass()).updateAndGet(known -> {
+                IdentityHashMap<Object, Class<?>> more = new IdentityHashMap<>(known);
+                more.putIfAbsent(value, owner);
+                return more;
+            });
+        }
+    }
+
     /** Whether objects of this class are told apart by identity alone, and cannot change. */
     static boolean mayBeSentinel(Class<?> type, Collection<Slot> slots) {
         try {
@@ -58,6 +79,10 @@ final class Constants {
         for (int i = 0; named == null && holder != null && i < HOLDER_DISTANCE; i++, holder = holder.parent) {
             named = maybeNamed(value, holder.value.getClass());
         }
+        IdentityHashMap<Object, Class<?>> announced =
+                Objects.requireNonNull(ANNOUNCED.get(value.getClass()).get());
+        Class<?> owner = named != null || announced.isEmpty() ? null : announced.get(value);
+        named = owner == null ? named : maybeNamed(value, owner);
         return named == null ? plain : named;
     }
 

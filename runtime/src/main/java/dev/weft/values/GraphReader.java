@@ -30,6 +30,9 @@ final class GraphReader {
     private @Nullable List<Object> carried;
     private boolean sharesObjects;
 
+    /** A lambda or an inner object in the state has the body, and may read any of its collections. */
+    private boolean reachesBody;
+
     /** Parts announced and not yet begun. Each takes a byte or more, so this never exceeds the bytes left. */
     private long owed;
 
@@ -135,7 +138,7 @@ final class GraphReader {
     }
 
     private String string() {
-        String text = Text.read(in);
+        String text = kinds.literals.canonical(Text.read(in));
         if (text.length() >= Tag.LONG_STRING) {
             if (longStrings == null) {
                 longStrings = new ArrayList<>();
@@ -174,7 +177,9 @@ final class GraphReader {
         In head = new In(in.array(), in.skip(length), length);
         Kind kind = isWanted(parent, part, type) ? type.kind(kinds) : type.unread;
         if (!kind.hasIdentity) {
-            parent.parts[part] = kind.create(head, 0, this);
+            Object plain = kind.create(head, 0, this);
+            reachesBody |= plain == body;
+            parent.parts[part] = plain;
             return parent;
         }
         @Nullable Object[] parts = parts(in.count());
@@ -219,10 +224,11 @@ final class GraphReader {
      * later: then the collections that went wrong are settled again.
      */
     private void settle(List<Node> nodes) {
-        boolean mayDependOnLater = sharesObjects && nodes.size() > 1;
+        boolean mayDependOnLater = (sharesObjects || reachesBody) && nodes.size() > 1;
         List<Node> due = nodes;
         for (int round = 1; ; round++) {
             Map<Node, Unfit> wrong = new LinkedHashMap<>();
+            List<Node> collapsed = new ArrayList<>();
             for (Node node : due) {
                 try {
                     node.kind.settle(node);
@@ -234,16 +240,23 @@ final class GraphReader {
                 try {
                     if (!wrong.containsKey(node) && !node.kind.isIntact(node, mayDependOnLater)) {
                         wrong.put(node, Refusals.keysCollapsed());
+                        collapsed.add(node);
                     }
                 } catch (RuntimeException e) {
                     wrong.put(node, Refusals.thrownWhileSettling(e));
+                }
+            }
+            boolean last = !mayDependOnLater || round == SETTLE_ROUNDS;
+            for (Node node : collapsed) {
+                if (last && node.kind.keepTies(node)) {
+                    wrong.remove(node);
                 }
             }
             if (wrong.isEmpty()) {
                 return;
             }
             due = List.copyOf(wrong.keySet());
-            if (!mayDependOnLater || round == SETTLE_ROUNDS) {
+            if (last) {
                 var first = wrong.entrySet().iterator().next();
                 throw refusal(first.getValue(), first.getKey(), -1);
             }

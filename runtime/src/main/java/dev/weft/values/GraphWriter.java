@@ -3,11 +3,16 @@ package dev.weft.values;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one graph, depth first. Calls the application only to list the keys of a library's hash table and for a stack trace. Used once, by one thread. */
+/**
+ * Writes one graph, depth first. Used once, by one thread. Calls the application only to list the keys of a library's
+ * hash table, to compare a state's mutable keys, and for a stack trace.
+ */
 final class GraphWriter {
     /** The most places that a graph's ArrayBlockingQueues may have: empty ones take memory, but no bytes. */
     static final int MAX_QUEUE_PLACES = 1 << 22;
@@ -22,6 +27,8 @@ final class GraphWriter {
     private @Nullable List<Object> carried;
     private long queuePlaces;
     private Node top;
+    private boolean isCall;
+    private boolean isState;
 
     GraphWriter(Kinds kinds, Out out, int limit, @Nullable Object[] roots) {
         this.kinds = kinds;
@@ -41,10 +48,17 @@ final class GraphWriter {
         }
     }
 
+    /** As {@link #writeValues}, for arguments or a result. */
+    void writeCall(String what) {
+        isCall = true;
+        writeValues(what);
+    }
+
     /** Writes the fields of the only root, which is a shared object's body. */
     void writeBody(Object body, ObjectKind kind) {
         out.u8(Tag.VERSION).u8(1);
         try {
+            isState = true;
             top.begun = 1;
             // The body takes number 0 under another identity: a field that holds it holds a reference.
             objects.numberOrAdd(this);
@@ -93,6 +107,9 @@ final class GraphWriter {
             if (kind instanceof ObjectKind object && object.mayBeSentinel) {
                 kind = kinds.constants.kindOf(value, kind, top);
             }
+            if (isCall && kind.hasIdentity && isBare() && Refusals.isMeetingPlace(value.getClass())) {
+                throw Refusals.ofMeetingPlace(value.getClass());
+            }
             int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
             if (number >= 0) {
                 out.u8(Tag.SAME_OBJECT).varint(number);
@@ -100,6 +117,35 @@ final class GraphWriter {
                 open(value, kind);
             }
         }
+    }
+
+    /** Whether the next value is passed by itself or in a lambda. A lock inside a copied object guards that copy. */
+    private boolean isBare() {
+        return top.parent == null || top.value.getClass().isHidden();
+    }
+
+    /** Two keys that have become equal would make a state that never loads again. */
+    void requireDistinct(@Nullable Object[] parts, int first, int stride) {
+        int mutable = first;
+        while (isState && mutable < parts.length && !mayChangeHash(parts[mutable])) {
+            mutable += stride;
+        }
+        if (isState && mutable < parts.length) {
+            Set<@Nullable Object> keys = HashSet.newHashSet(parts.length / stride);
+            for (int i = first; i < parts.length; i += stride) {
+                if (!keys.add(parts[i])) {
+                    throw Refusals.keysCollapsed();
+                }
+            }
+        }
+    }
+
+    private boolean mayChangeHash(@Nullable Object key) {
+        if (key == null || key instanceof String || key instanceof Integer || key instanceof Long) {
+            return false;
+        }
+        Kind kind = kinds.of(key.getClass());
+        return kind.hasIdentity && !kind.is(Kind.IMMUTABLE);
     }
 
     private void string(String text) {

@@ -33,7 +33,7 @@ final class JdkTypes {
         add(names, "java.util.", """
                 Optional OptionalInt OptionalLong OptionalDouble Random KeyValueHolder AbstractMap$SimpleEntry
                 AbstractMap$SimpleImmutableEntry Arrays$ArrayList Comparators$NullComparator IntSummaryStatistics
-                LongSummaryStatistics DoubleSummaryStatistics StringJoiner ImmutableCollections$SubList""");
+                LongSummaryStatistics DoubleSummaryStatistics StringJoiner ImmutableCollections$SubList ImmutableCollections$ListItr""");
         add(names, "jdk.internal.util.", "NullableKeyValueHolder");
         add(names, "java.util.Collections$", """
                 SingletonList SingletonSet SingletonMap CopiesList ReverseComparator2 SetFromMap SequencedSetFromMap
@@ -45,7 +45,7 @@ final class JdkTypes {
                     "java.util.Collections$" + wrapper,
                     "Collection List RandomAccessList Set SortedSet NavigableSet Map SortedMap NavigableMap");
         }
-        add(names, "java.util.concurrent.", "CopyOnWriteArraySet");
+        add(names, "java.util.concurrent.", "CopyOnWriteArraySet CopyOnWriteArrayList$COWIterator");
         add(names, "java.util.concurrent.atomic.Atomic", """
                 Boolean Integer Long Reference IntegerArray LongArray ReferenceArray StampedReference
                 StampedReference$Pair MarkableReference MarkableReference$Pair""");

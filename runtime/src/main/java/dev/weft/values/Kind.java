@@ -64,6 +64,11 @@ abstract class Kind {
         return true;
     }
 
+    /** The last resort for a collection that is not intact. Returns whether it now has all its keys. */
+    boolean keepTies(Node node) {
+        return false;
+    }
+
     /** Whether this part belongs to a field that the class no longer has. */
     boolean ignores(int part) {
         return false;

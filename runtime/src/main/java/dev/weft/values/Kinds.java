@@ -22,6 +22,7 @@ final class Kinds {
     final Descriptor.Cache descriptors = new Descriptor.Cache();
     final Values.References references;
     final Constants constants = new Constants(this);
+    final Literals literals = new Literals();
 
     /** For each body, the {@link CarriedFields} in its state. */
     final WeakIdentityMap<List<?>> carriedBy = new WeakIdentityMap<>();
@@ -120,6 +121,7 @@ final class Kinds {
     private ObjectKind objectKind(Class<?> type, Layout layout) {
         Class<?> jdk = type;
         while (!Internals.isJdk(jdk)) {
+            literals.add(jdk);
             jdk = jdk.getSuperclass();
         }
         if (jdk == type || JdkTypes.addsOnlyPlainFields(jdk)) {

@@ -6,8 +6,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.stream.BaseStream;
 
 /** The reasons for which a value is refused, each with its fix. */
@@ -30,7 +33,8 @@ final class Refusals {
                     + " or cast it to an interface that is Serializable";
         }
         if (isAny(type, Iterator.class, java.util.Enumeration.class, java.util.Spliterator.class, BaseStream.class)) {
-            return "is a live view of its source, and a copy would not follow it. Collect the elements into a list";
+            return "is a live view of its source, and a copy would not follow it. Collect the elements into a list,"
+                    + " or use List.copyOf(source).iterator()";
         }
         if (Map.Entry.class.isAssignableFrom(type)) {
             return "is a live view of a map's entry, and a copy would not follow it. Use Map.Entry.copyOf(entry)";
@@ -59,6 +63,19 @@ final class Refusals {
 
     static boolean isAny(Class<?> type, Class<?>... supertypes) {
         return Arrays.stream(supertypes).anyMatch(supertype -> supertype.isAssignableFrom(type));
+    }
+
+    /** Whether values of this class are there only for threads to meet at. */
+    static boolean isMeetingPlace(Class<?> type) {
+        return type == Object.class
+                || (Internals.isJdk(type)
+                        && (type.getPackageName().equals("java.util.concurrent.locks")
+                                || isAny(type, Semaphore.class, CountDownLatch.class, CyclicBarrier.class)));
+    }
+
+    static Unfit ofMeetingPlace(Class<?> type) {
+        return new Unfit("a copy of a " + type.getName() + " would be another one, which excludes and signals nobody."
+                + " Lock or wait on a shared object instead, or use this one only in its own object's methods");
     }
 
     static Unfit keysCollapsed() {

@@ -44,7 +44,7 @@ public final class ValueCodec implements Values {
 
     @Override
     public void write(Out out, @Nullable Object[] values, String what) {
-        new GraphWriter(kinds, out, MAX_CALL_BYTES, values).writeValues(what);
+        new GraphWriter(kinds, out, MAX_CALL_BYTES, values).writeCall(what);
     }
 
     @Override

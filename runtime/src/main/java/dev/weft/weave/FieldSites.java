@@ -3,6 +3,7 @@ package dev.weft.weave;
 import dev.weft.objects.Operation;
 import dev.weft.objects.Use;
 import dev.weft.weave.ClassInfo.FieldInfo;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
@@ -29,6 +30,10 @@ final class FieldSites {
         if (isPut(access) || !site.readsNoted) {
             note(site, index, access);
         }
+        if (setsConstant(site, access)) {
+            site.code.dup().loadConstant(site.owner.desc);
+            site.hook("constant");
+        }
         FieldInfo field = shareableField(site, index, access);
         if (field == null || isOwn(site, index)) {
             site.code.with(access);
@@ -42,6 +47,16 @@ final class FieldSites {
                     mask(site.owner.hierarchy, field, false),
                     new Uses(site.listing, site.operands).of(index));
         }
+    }
+
+    /** Whether the value may be a sentinel. A class file older than Java 5 cannot name its own class. */
+    private static boolean setsConstant(MethodWeaver site, FieldInstruction access) {
+        return access.opcode() == Opcode.PUTSTATIC
+                && access.typeSymbol().isClassOrInterface()
+                && site.isNamed(Names.INITIALISER)
+                && access.owner().name().equalsString(site.owner.info.name())
+                && !site.owner.superclass().equals("java/lang/Enum")
+                && site.owner.model.majorVersion() >= ClassFile.JAVA_5_VERSION;
     }
 
     /** Writes what needs no operand: exposure, and the mark for a field of the frame's own body. */

@@ -75,10 +75,7 @@ final class SharedRules {
                 }
             }
         }
-        return locksClass
-                ? name + " is static synchronized or locks a class, which would exclude only threads of one process."
-                        + " Lock a shared object instead, or mark the method @PerProcess."
-                : null;
+        return locksClass ? Statics.classLock(name) : null;
     }
 
     /** A static array counts as a constant while its class only reads it. */

@@ -364,9 +364,11 @@ class JdkTypesTest {
         assertThat(codecs.copy(new LinkedBlockingQueue<>(3)).remainingCapacity())
                 .isEqualTo(3);
         assertThat(codecs.copy(new ArrayBlockingQueue<>(4)).remainingCapacity()).isEqualTo(4);
-        assertThat(codecs.copy(new CountDownLatch(2)).getCount()).isEqualTo(2);
-        assertThat(codecs.copy(new CyclicBarrier(3)).getParties()).isEqualTo(3);
-        assertThat(codecs.copy(new Semaphore(-2, true)))
+        assertThat(codecs.copy(List.of(new CountDownLatch(2))).getFirst().getCount())
+                .isEqualTo(2);
+        assertThat(codecs.copy(List.of(new CyclicBarrier(3))).getFirst().getParties())
+                .isEqualTo(3);
+        assertThat(codecs.copy(List.of(new Semaphore(-2, true))).getFirst())
                 .matches(Semaphore::isFair)
                 .matches(s -> s.availablePermits() == -2);
         assertThat(codecs.copy(new AtomicStampedReference<>("a", 4)).getStamp()).isEqualTo(4);
@@ -402,12 +404,12 @@ class JdkTypesTest {
         Object[] locks = {
             lock.newCondition(), lock, both.writeLock().newCondition(), both.writeLock(), both, new StampedLock()
         };
-        byte[] unlocked = codecs.bytes(locks);
+        byte[] unlocked = codecs.bytes(new Object[] {locks});
         lock.lock();
         both.readLock().lock();
-        assertThat(codecs.bytes(locks)).isEqualTo(unlocked);
+        assertThat(codecs.bytes(new Object[] {locks})).isEqualTo(unlocked);
 
-        Object[] copy = codecs.read(unlocked);
+        Object[] copy = (Object[]) codecs.read(unlocked)[0];
         assertThat((ReentrantLock) copy[1]).matches(ReentrantLock::isFair).matches(l -> !l.isLocked());
         for (int i : new int[] {0, 2}) {
             Condition condition = (Condition) copy[i];

@@ -39,8 +39,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <netty.version>4.2.21.Final</netty.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <!-- Off: identity comparison, yielding, byte arrays in messages and ordinals on the wire are routine in a runtime. -->
-    <errorprone.args>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:ThreadPriorityCheck:OFF -Xep:EnumOrdinal:OFF</errorprone.args>
+    <!-- Off: identity comparison, yielding, byte arrays in messages and ordinals on the wire are routine in a runtime.
+         The differential programs do on purpose what it warns of. -->
+    <errorprone.args>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:ThreadPriorityCheck:OFF -Xep:EnumOrdinal:OFF -XepExcludedPaths:.*/differential/programs/.*</errorprone.args>
     <nullaway.args>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.weft</nullaway.args>
   </properties>
 

@@ -26,12 +26,14 @@ public final class TestCluster implements AutoCloseable {
     static final List<String> JVM_OPTIONS =
             List.of("-Xbootclasspath/a:" + locationOf(Assertions.class) + ":" + locationOf(AssertionFailedError.class));
 
-    private final LocalCluster local;
+    private final ClusterSpec spec;
+    private LocalCluster local;
     private final Map<String, Command> clients = new ConcurrentHashMap<>();
     private final AtomicInteger clientNumbers = new AtomicInteger();
 
-    private TestCluster(LocalCluster local) {
-        this.local = local;
+    private TestCluster(Path dir, ClusterSpec spec) throws InterruptedException {
+        this.spec = spec;
+        this.local = LocalCluster.up(dir, spec, Lifetime.OWNED, _ -> {});
     }
 
     public static TestCluster start(String name, int nodes) throws InterruptedException {
@@ -43,7 +45,7 @@ public final class TestCluster implements AutoCloseable {
         Folders.delete(dir);
         List<String> options =
                 Stream.concat(JVM_OPTIONS.stream(), spec.jvmOptions().stream()).toList();
-        return new TestCluster(LocalCluster.up(dir, spec.withJvmOptions(options), Lifetime.OWNED, _ -> {}));
+        return new TestCluster(dir, spec.withJvmOptions(options));
     }
 
     /** Kills, pauses, resumes and starts nodes and controllers. */
@@ -64,6 +66,14 @@ public final class TestCluster implements AutoCloseable {
     public static Command runSingle(Class<?> main, String... args) {
         return Command.weft(Stream.concat(Stream.of("run", "--single", "--app", APP, main.getName()), Stream.of(args))
                 .toArray());
+    }
+
+    /** Takes the cluster down, and brings it up on its data with this application. */
+    public void restart(List<Path> app) throws InterruptedException {
+        closeClients();
+        local.down();
+        local = LocalCluster.up(
+                dir(), ClusterSpec.of(spec.nodes(), app).withJvmOptions(spec.jvmOptions()), Lifetime.OWNED, _ -> {});
     }
 
     /** Ends the clients, brings back every node and controller, and waits until the cluster is ready. */

@@ -1,0 +1,64 @@
+package dev.weft.tests.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Compares every program's outcomes in one JVM with those on a cluster that fails over and restarts. */
+class DifferentialTest {
+    private static final String FILTER = System.getProperty("programs", ".*");
+    private static final List<String> ROUNDS = List.of("on a new cluster", "after a failover", "after a restart");
+
+    @TestFactory
+    Stream<DynamicTest> outcomesAgree() throws InterruptedException {
+        String plain;
+        String clustered;
+        try (Command single = TestCluster.runSingle(Rounds.class, FILTER, "0", "1", "2");
+                TestCluster cluster = TestCluster.start("differential", 3)) {
+            Command first = cluster.run(Rounds.class, FILTER, "0");
+            clustered = first.awaitSuccess();
+            cluster.local().kill(first.awaitLine(Rounds.HOME).substring(Rounds.HOME.length()));
+            clustered += "\n" + cluster.run(Rounds.class, FILTER, "1").awaitSuccess();
+            cluster.restart(List.of(TestCluster.APP));
+            clustered += "\n" + cluster.run(Rounds.class, FILTER, "2").awaitSuccess();
+            plain = single.awaitSuccess();
+        }
+        Map<String, String> expected = outcomes(plain);
+        Map<String, String> actual = outcomes(clustered);
+        return Rounds.programs(FILTER).entrySet().stream()
+                .map(program -> DynamicTest.dynamicTest(program.getKey(), () -> {
+                    for (int round = 0; round < ROUNDS.size(); round++) {
+                        String name = program.getKey() + " " + round;
+                        compare(
+                                program.getKey() + " " + ROUNDS.get(round),
+                                program.getValue().getAnnotation(Differs.class),
+                                expected.get(name),
+                                actual.get(name));
+                    }
+                }));
+    }
+
+    private static void compare(String what, Differs differs, String plain, String clustered) {
+        assertThat(plain).as(what + ", in one JVM").doesNotStartWith(Rounds.THREW);
+        if (differs == null) {
+            assertThat(clustered).as(what).isEqualTo(plain);
+        } else {
+            assertThat(clustered).as(what).contains(differs.value()).isNotEqualTo(plain);
+        }
+    }
+
+    /** By program and round. */
+    private static Map<String, String> outcomes(String output) {
+        return output.lines()
+                .filter(line -> line.startsWith(Rounds.MARK))
+                .map(line -> line.split(" ", 4))
+                .collect(Collectors.toMap(words -> words[1] + " " + words[2], words -> words[3]));
+    }
+}

@@ -1,0 +1,413 @@
+package dev.weft.tests.differential.programs;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.differential.Differs;
+import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Promises;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a shared object may hold. */
+public final class State {
+    private State() {}
+
+    enum Colour {
+        RED,
+        GREEN,
+        BLUE {
+            @Override
+            public String toString() {
+                return "blue";
+            }
+        }
+    }
+
+    static final class Link {
+        Link next;
+        Link previous;
+        int value;
+    }
+
+    @Shared
+    static class Ring {
+        private Link head;
+
+        synchronized long grow(int count) {
+            if (head == null) {
+                head = new Link();
+                head.next = head.previous = head;
+            }
+            for (int i = 0; i < count; i++) {
+                Link link = new Link();
+                link.value = head.previous.value + 1;
+                link.previous = head.previous;
+                link.next = head;
+                head.previous = head.previous.next = link;
+            }
+            long sum = 0;
+            for (Link link = head.next; link != head; link = link.next) {
+                sum += link.next.previous.value;
+            }
+            return sum;
+        }
+    }
+
+    public static Object aLongRingOfLinks(Run run) {
+        return run.get(Ring.class).grow(50_000);
+    }
+
+    @Shared
+    static class Shelf {
+        private final List<String> names = new ArrayList<>();
+        private final List<String> sameNames = names;
+        private final List<String> readOnly = Collections.unmodifiableList(names);
+        private List<Integer> frozen = List.of();
+        private final Map<Colour, Integer> byColour = new EnumMap<>(Colour.class);
+        private final Map<Colour, Integer> hashedColours = new HashMap<>();
+        private final Map<Box, Integer> byBox = new HashMap<>();
+        private final TreeSet<String> byLength =
+                new TreeSet<>(Comparator.comparing(String::length).reversed().thenComparing(Comparator.naturalOrder()));
+        private final PriorityQueue<Integer> byLastDigit = new PriorityQueue<>((a, b) -> a % 10 - b % 10);
+        private final Map<String, Integer> recent = new LinkedHashMap<>(4, 0.75f, true) {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<String, Integer> eldest) {
+                return size() > 2;
+            }
+        };
+        private final Set<String> seen = ConcurrentHashMap.newKeySet();
+        private final Random random = new Random(1);
+        private final StringBuilder text = new StringBuilder();
+        private final int[][] grid = new int[2][2];
+        private BigDecimal price = new BigDecimal("1.10");
+        private LocalDate day = LocalDate.of(2020, 2, 28);
+        private Optional<Colour> last = Optional.empty();
+
+        synchronized void put(String name, Colour colour, Box box) {
+            sameNames.add(name);
+            frozen = Stream.concat(frozen.stream(), Stream.of(random.nextInt(100)))
+                    .toList();
+            byColour.merge(colour, 1, Integer::sum);
+            hashedColours.merge(colour, 1, Integer::sum);
+            byBox.merge(box, 1, Integer::sum);
+            byLength.add(name);
+            byLastDigit.add(random.nextInt(100));
+            recent.put(name, names.size());
+            seen.add(name);
+            text.append(name.charAt(0));
+            grid[names.size() % 2][1]++;
+            price = price.multiply(BigDecimal.TWO);
+            day = day.plusDays(1);
+            last = Optional.of(colour);
+        }
+
+        /** A read that changes the order. */
+        synchronized Integer touch(String name) {
+            return recent.get(name);
+        }
+
+        synchronized String show(Box box) {
+            return Arrays.asList(
+                            readOnly,
+                            names == sameNames,
+                            Run.thrownBy(readOnly::clear),
+                            Run.thrownBy(frozen::clear),
+                            frozen,
+                            byColour,
+                            new TreeMap<>(hashedColours),
+                            byBox.get(box),
+                            byLength,
+                            byLastDigit,
+                            recent,
+                            seen,
+                            text,
+                            Arrays.deepToString(grid),
+                            price,
+                            day,
+                            last)
+                    .toString();
+        }
+    }
+
+    public static Object collectionsAndValues(Run run) {
+        Shelf shelf = run.get(Shelf.class);
+        Box box = run.get(Box.class, 1);
+        String before = shelf.show(box);
+        shelf.put("a".repeat(run.round() + 1), Colour.values()[run.round()], box);
+        shelf.put("b" + run.round(), Colour.BLUE, run.get(Box.class, 2));
+        shelf.touch("a".repeat(run.round() + 1));
+        return before + shelf.show(box);
+    }
+
+    @Shared
+    static class Rules {
+        private int bonus;
+        private final List<IntUnaryOperator> steps = new ArrayList<>();
+        private final List<Consumer<Integer>> listeners = new ArrayList<>();
+        private final IntSupplier nextBonus = () -> ++bonus;
+        private Map<String, List<LogicalThread<?>>> workers = Map.of();
+
+        synchronized int apply(IntUnaryOperator step, Consumer<Integer> listener) {
+            steps.add(step);
+            listeners.add(listener);
+            int result = steps.stream()
+                    .reduce(IntUnaryOperator::andThen)
+                    .orElseThrow()
+                    .applyAsInt(nextBonus.getAsInt());
+            listeners.forEach(each -> each.accept(result));
+            return result;
+        }
+
+        synchronized void enlist() {
+            workers = Map.of("all", List.of(Weft.currentThread()));
+        }
+
+        synchronized void cancelAll() {
+            workers.get("all").forEach(LogicalThread::interrupt);
+        }
+    }
+
+    public static Object lambdasAreArgumentsAndState(Run run) {
+        Box heard = run.get(Box.class, 1);
+        int factor = run.round() + 2;
+        return run.get(Rules.class).apply(x -> x * factor, heard::add) + " " + heard.count();
+    }
+
+    public static Object threadHandlesInsideValues(Run run) throws Exception {
+        Rules rules = run.get(Rules.class);
+        var worker = Weft.start(() -> {
+            rules.enlist();
+            return Run.thrownBy(() -> run.box(1).awaitCount(run.box(1).add(1) + 1));
+        });
+        run.box(1).awaitCount(1);
+        rules.cancelAll();
+        return worker.join();
+    }
+
+    /** Equal, hashed and ordered by its name, as an IDE would generate it. */
+    @Shared
+    static class Town implements Comparable<Town> {
+        private String name;
+        private final Set<Town> roads = new HashSet<>();
+        private final TreeMap<Town, Integer> distances = new TreeMap<>();
+
+        synchronized void found(String newName) {
+            name = newName;
+        }
+
+        synchronized void connect(Town other, int distance) {
+            roads.add(other);
+            distances.merge(other, distance, Integer::sum);
+        }
+
+        synchronized String describe() {
+            return name + roads.stream().map(town -> town.name).toList() + distances.values();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Town town && Objects.equals(name, town.name);
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hashCode(name);
+        }
+
+        @Override
+        public int compareTo(Town other) {
+            return name.compareTo(other.name);
+        }
+    }
+
+    private static List<Town> towns(Run run) {
+        List<Town> towns =
+                IntStream.range(0, 4).mapToObj(i -> run.get(Town.class, i)).toList();
+        for (int i = 0; i < towns.size(); i++) {
+            towns.get(i).found("t" + i);
+        }
+        return towns;
+    }
+
+    public static Object keysAreSharedObjectsWithTheirOwnEquality(Run run) {
+        List<Town> towns = towns(run);
+        towns.subList(1, 4).forEach(town -> towns.getFirst().connect(town, 5));
+        return towns.getFirst().describe();
+    }
+
+    public static Object suchKeysFormCycles(Run run) throws Exception {
+        List<Town> towns = towns(run);
+        towns.forEach(from -> towns.forEach(to -> from.connect(to, 1)));
+        return Promises.joinAll(
+                towns.stream().map(town -> Weft.start(town::describe)).toList());
+    }
+
+    @Shared
+    static class Ranking {
+        private final Map<String, Integer> scores = new HashMap<>();
+        private final TreeSet<String> ranked = new TreeSet<>(
+                Comparator.comparing((String name) -> scores.get(name)).thenComparing(name -> name));
+
+        synchronized String score(String name, int points) {
+            if (scores.containsKey(name)) {
+                ranked.remove(name);
+            }
+            scores.merge(name, points, Integer::sum);
+            ranked.add(name);
+            return ranked.toString();
+        }
+    }
+
+    public static Object aComparatorReadsTheObjectsOtherFields(Run run) {
+        Ranking ranking = run.get(Ranking.class);
+        return ranking.score("a", 3) + ranking.score("b", 1 + 2 * run.round()) + ranking.score("c", 2);
+    }
+
+    static final class Job {
+        static final Job POISON = new Job("poison");
+        final String name;
+
+        Job(String name) {
+            this.name = name;
+        }
+    }
+
+    static final class Markers {
+        static final Object ABSENT = new Object();
+        static final Job IDLE = new Job("idle");
+    }
+
+    @Shared
+    static class Slots {
+        private final Deque<Object> items = new ArrayDeque<>();
+
+        synchronized void put(Object item) {
+            items.add(item);
+        }
+
+        synchronized Object take() {
+            return items.remove();
+        }
+    }
+
+    public static Object aPoisonPillStaysItself(Run run) {
+        Slots slots = run.get(Slots.class);
+        slots.put(Job.POISON);
+        return slots.take() == Job.POISON;
+    }
+
+    public static Object soDoConstantsOfAThirdClass(Run run) {
+        Slots slots = run.get(Slots.class);
+        slots.put(Markers.ABSENT);
+        slots.put(Markers.IDLE);
+        return List.of(slots.take() == Markers.ABSENT, slots.take() == Markers.IDLE);
+    }
+
+    @Shared
+    static class Machine {
+        private static final String IDLE = "idle";
+        private String phase = IDLE;
+        private final Set<Job> jobs = new HashSet<>();
+        private Job newest;
+
+        synchronized boolean isIdle() {
+            return phase == IDLE;
+        }
+
+        synchronized boolean addAndFindPrevious() {
+            boolean found = newest == null || jobs.contains(newest);
+            jobs.add(newest = new Job("j"));
+            return found;
+        }
+    }
+
+    public static Object aStringConstantStaysItself(Run run) {
+        return List.of(run.get(Machine.class).isIdle(), run.get(Machine.class).isIdle());
+    }
+
+    public static Object keysWithoutEqualsAreStillFound(Run run) {
+        Machine machine = run.get(Machine.class);
+        return List.of(machine.addAndFindPrevious(), machine.addAndFindPrevious());
+    }
+
+    static final class Tag {
+        String text;
+
+        Tag(String text) {
+            this.text = text;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Tag tag && text.equals(tag.text);
+        }
+
+        @Override
+        public int hashCode() {
+            return text.hashCode();
+        }
+    }
+
+    @Shared
+    static class Tags {
+        private final Set<Tag> tags = new HashSet<>();
+
+        private final Set<Tag> sorted = new TreeSet<>(Comparator.comparing(tag -> tag.text));
+
+        synchronized int sortAndBlur(String text) {
+            sorted.add(new Tag(text));
+            sorted.forEach(tag -> tag.text = "same");
+            return sorted.size();
+        }
+
+        synchronized int addAndBlur(String text) {
+            tags.add(new Tag(text));
+            tags.forEach(tag -> tag.text = "same");
+            return tags.size();
+        }
+    }
+
+    /** A bug in the program, but one that must not make the object unusable for good. */
+    @Differs({"Tags.tags", "equal now", "then 1"})
+    public static Object hashedKeysThatBecameEqual(Run run) {
+        Tags tags = run.get(Tags.class);
+        try {
+            return List.of(tags.addAndBlur("a"), tags.addAndBlur("b"));
+        } catch (RefusedError e) {
+            return e.getMessage() + " then " + tags.tags.size();
+        }
+    }
+
+    public static Object sortedKeysThatBecameEqual(Run run) {
+        Tags tags = run.get(Tags.class);
+        return List.of(tags.sortAndBlur("a"), tags.sortAndBlur("b"), tags.sortAndBlur("z"));
+    }
+}

@@ -87,8 +87,29 @@ public final class Substitutes {
     // Locks, which belong to a Java thread and are not saved as held
 
     public static void lock(Lock lock) {
-        lock.lock();
+        if (ObjectSpace.frame() != null && lock.getClass().getClassLoader() == null) {
+            lockUnlessDead(lock);
+        } else {
+            lock.lock();
+        }
         count(lock, 1);
+    }
+
+    /** Only an interrupt can wake a dead thread, and the holder may be dead too, so that it would never unlock. */
+    private static void lockUnlessDead(Lock lock) {
+        boolean interrupted = false;
+        while (true) {
+            try {
+                lock.lockInterruptibly();
+                break;
+            } catch (InterruptedException e) {
+                Hooks.woke();
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     public static void lockInterruptibly(Lock lock) throws InterruptedException {

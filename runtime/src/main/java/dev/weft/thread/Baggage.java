@@ -15,14 +15,27 @@ import dev.weft.wire.Writable;
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls
  */
-record Baggage(boolean interrupted, boolean overloaded, boolean loading, int contended, long[] raised, Deps deps, long[] anchors)
+record Baggage(
+        boolean interrupted,
+        boolean overloaded,
+        boolean loading,
+        int contended,
+        long[] raised,
+        Deps deps,
+        long[] anchors)
         implements Writable {
     static final long[] NONE = {};
 
     static Baggage read(In in) {
         int flags = in.count();
         return new Baggage(
-                (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, flags >>> 3, readNumbers(in), Deps.read(in), readNumbers(in));
+                (flags & 1) != 0,
+                (flags & 2) != 0,
+                (flags & 4) != 0,
+                flags >>> 3,
+                readNumbers(in),
+                Deps.read(in),
+                readNumbers(in));
     }
 
     @Override

@@ -275,7 +275,8 @@ final class Strand implements Loop.Gate {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        return new Baggage(clearInterrupt(), overloaded || site.calls.isOverloaded(), loading, contended, raised, deps, anchors);
+        return new Baggage(
+                clearInterrupt(), overloaded || site.calls.isOverloaded(), loading, contended, raised, deps, anchors);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */

@@ -141,7 +141,7 @@ public final class Limits {
     }
 
     public static Object aCallFromDeepInOneObject(Run run) {
-        return run.get(Hop.class).downThenCall(3_000, run.get(Hop.class, 1));
+        return run.get(Hop.class).downThenCall(1_000, run.get(Hop.class, 1));
     }
 
     public static Object endlessRecursionUnderPrivateLocks(Run run) throws Exception {

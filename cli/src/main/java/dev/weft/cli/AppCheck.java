@@ -43,7 +43,7 @@ final class AppCheck {
         Ref ref = object.ref();
         byte[] resaved;
         try {
-            resaved = after.save(after.load(ref, object.state()));
+            resaved = after.save(after.load(ref, object.state(), _ -> {}));
         } catch (RefusedError | RuntimeException | LinkageError e) {
             throw new UserError("nothing was changed, because the new code cannot take over " + ref + ": " + why(e), e);
         }
@@ -52,7 +52,7 @@ final class AppCheck {
         }
         for (Application old : before) {
             try {
-                old.load(ref, resaved);
+                old.load(ref, resaved, _ -> {});
             } catch (RefusedError | RuntimeException | LinkageError e) {
                 throw new UserError(
                         "nothing was changed, because the running code could not read " + ref + " once the new code"

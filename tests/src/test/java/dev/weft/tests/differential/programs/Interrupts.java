@@ -129,14 +129,14 @@ public final class Interrupts {
         }
     }
 
-    /** {@code Thread.interrupt()} has set the status by the time that it returns. */
-    public static Object anOrdinaryThreadShowsItsStatus(Run run) throws Exception {
+    /** {@code Thread.interrupt()} returns before the head has the status, which is a listed difference. */
+    public static Object anOrdinaryThreadThatQueuesGetsItsInterrupt(Run run) throws Exception {
         Box held = run.box(0);
         Box arrivals = run.box(1);
         AtomicBoolean atHead = new AtomicBoolean();
         Thread thread = new Thread(() -> Run.thrownBy(() -> {
             arrivals.add(1);
-            atHead.set(held.locked(Thread::interrupted));
+            atHead.set(held.locked(() -> Run.thrownBy(() -> sleep(600_000))).equals("InterruptedException"));
         }));
         synchronized (held) {
             thread.start();

@@ -54,21 +54,19 @@ class ClusterViewTest {
     @Test
     void anEvictedMembersStuckThreadsStayUntilTheEvictionIsStable() {
         ClusterView evicted = first.apply(next);
-        long fence = evicted.fenceEpoch();
-        ClusterView stable = evicted.apply(new ViewDelta(
-                evicted.epoch(),
-                evicted.epoch() + 1,
-                fence,
-                fence,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                NO_SHARDS));
+        ClusterView later = withStableEpoch(evicted, evicted.stableEpoch());
 
         assertThat(evicted.stuck()).hasSize(1).isEqualTo(first.stuck());
-        assertThat(stable.stuck()).isEmpty();
+        assertThat(later.stuck()).isEqualTo(first.stuck());
+        assertThat(ClusterView.read(new In(Codec.bytes(later))).stuck()).isEqualTo(first.stuck());
+        assertThat(withStableEpoch(later, later.fenceEpoch()).stuck()).isEmpty();
+    }
+
+    @Test
+    void aLiveMembersStuckThreadsOutlastTheBarrier() {
+        assertThat(withStableEpoch(first, first.fenceEpoch()).stuck())
+                .hasSize(1)
+                .isEqualTo(first.stuck());
     }
 
     @Test
@@ -83,6 +81,20 @@ class ClusterViewTest {
     @Test
     void aDeltaFromAnotherEpochIsRefused() {
         assertThatThrownBy(() -> ClusterView.EMPTY.apply(next)).hasMessageContaining("does not fit");
+    }
+
+    private static ClusterView withStableEpoch(ClusterView view, long stable) {
+        return view.apply(new ViewDelta(
+                view.epoch(),
+                view.epoch() + 1,
+                view.fenceEpoch(),
+                stable,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                NO_SHARDS));
     }
 
     private static Peer peer(long incarnation) {

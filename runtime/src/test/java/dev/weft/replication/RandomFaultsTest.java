@@ -1,6 +1,7 @@
 package dev.weft.replication;
 
 import static dev.weft.replication.Timeline.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.weft.store.MemoryDisk;
@@ -43,6 +44,8 @@ class RandomFaultsTest {
 
         void run() {
             cluster.settleAndCheck();
+            // Only a cluster of one node has a copy that nothing can replace, so only its disk is spared.
+            assertThat(replicated()).isEqualTo(cluster.nodes.size() > 1);
             diskWentBack = !replicated();
             for (int i = 0; i < 40; i++) {
                 inject(random.nextInt(cluster.nodes.size()));

@@ -14,12 +14,14 @@ import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
 import dev.weft.objects.AppCode;
 import dev.weft.objects.ObjectSpace;
+import dev.weft.rehearsal.Rehearsal;
 import dev.weft.replication.Replicator;
 import dev.weft.replication.Shards;
 import dev.weft.replication.StoredMemory;
 import dev.weft.store.LogStore;
 import dev.weft.thread.Census;
 import dev.weft.thread.ThreadRuntime;
+import dev.weft.weave.AppLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -91,16 +93,24 @@ public final class Member implements AutoCloseable {
         membership.start();
     }
 
-    /** Binds the address, opens the data folder and begins to join. The message of a failure is fit to print. */
+    /** Binds the address, opens the data folder, warms up and begins to join. The message of a failure is fit to print. */
     public static Member start(MemberOptions options) {
         CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
         try {
-            NettyNetwork network = new NettyNetwork(loop, options.config());
-            Address address = network.listen(options.listen());
-            Path folder = options.dataDir();
-            LogStore store = folder == null
-                    ? null
-                    : LogStore.open(loop, folder, options.config().id().toString(), options.name());
+            NettyNetwork network;
+            Address address;
+            LogStore store;
+            try (var _ = Rehearsal.begin(loop)) {
+                network = new NettyNetwork(loop, options.config());
+                address = network.listen(options.listen());
+                Path folder = options.dataDir();
+                store = folder == null
+                        ? null
+                        : LogStore.open(loop, folder, options.config().id().toString(), options.name());
+                if (options.app().loader() instanceof AppLoader loader) {
+                    loader.loadSharedClasses();
+                }
+            }
             try (var _ = loop.lock()) {
                 return new Member(options, loop, network, address, store);
             }

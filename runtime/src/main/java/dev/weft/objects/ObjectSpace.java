@@ -37,14 +37,24 @@ public final class ObjectSpace implements AutoCloseable {
 
     /** Makes this the process's backend, for the public API and for woven code. */
     public void install() {
+        Backends.install(installHooks());
+    }
+
+    /** As {@link #install}, but only for woven code. Returns what the public API would have used. */
+    public Backend installHooks() {
         installed = this;
-        Backends.install(backend);
+        return backend;
     }
 
     /** Undoes {@link #install}. */
     @Override
     public void close() {
         Backends.remove(backend);
+        removeHooks();
+    }
+
+    /** Undoes {@link #installHooks}. Takes no lock, since {@code Weft.connect} holds the API's while it waits for this. */
+    public void removeHooks() {
         if (installed == this) {
             installed = null;
         }

@@ -1,9 +1,11 @@
 package dev.weft.weave;
 
 import dev.weft.claims.Claim;
+import dev.weft.rehearsal.Rehearsal;
 import java.net.URLClassLoader;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ public final class AppLoader extends URLClassLoader {
     private static final ClassLoader RUNTIME = Objects.requireNonNull(AppLoader.class.getClassLoader());
 
     private static final String CLAIM = Claim.CLASS.replace('.', '/');
+    private static final String UNDERSTUDY = Rehearsal.UNDERSTUDY.replace('.', '/');
 
     static {
         registerAsParallelCapable();
@@ -22,31 +25,43 @@ public final class AppLoader extends URLClassLoader {
 
     private final ClassPath classPath;
     private final @Nullable Weaver weaver;
+    private final List<String> sharedClasses;
 
-    private AppLoader(ClassPath classPath, @Nullable Weaver weaver) {
+    private AppLoader(ClassPath classPath, @Nullable Weaver weaver, List<String> sharedClasses) {
         super(classPath.urls(), getPlatformClassLoader());
         this.classPath = classPath;
         this.weaver = weaver;
+        this.sharedClasses = sharedClasses;
     }
 
     /** A loader that weaves every class that it defines. */
     public static ClassLoader weaving(ClassPath classPath) {
-        Hierarchy hierarchy = new Hierarchy(
-                name -> name.equals(CLAIM) ? claimClass() : classPath.read(name), RUNTIME, new Ancestors());
-        hierarchy.scan(classPath);
-        return new AppLoader(classPath, new Weaver(hierarchy));
+        Hierarchy hierarchy =
+                new Hierarchy(name -> isBuiltIn(name) ? builtIn(name) : classPath.read(name), RUNTIME, new Ancestors());
+        return new AppLoader(classPath, new Weaver(hierarchy), hierarchy.scan(classPath));
     }
 
     /** A loader that changes nothing. */
     public static ClassLoader plain(ClassPath classPath) {
-        return new AppLoader(classPath, null);
+        return new AppLoader(classPath, null, List.of());
+    }
+
+    /** Weaves and defines the shared classes ahead of their first calls. Runs none of their code. */
+    public void loadSharedClasses() {
+        for (String name : sharedClasses) {
+            try {
+                loadClass(Names.dotted(name));
+            } catch (ClassNotFoundException | LinkageError _) {
+                // Whoever uses the class is told.
+            }
+        }
     }
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String internal = name.replace('.', '/');
-        if (weaver != null && internal.equals(CLAIM)) {
-            byte[] woven = weaver.weave(claimClass());
+        if (weaver != null && isBuiltIn(internal)) {
+            byte[] woven = weaver.weave(builtIn(internal));
             return defineClass(name, woven, 0, woven.length);
         }
         ClassPath.Root root = Names.isWeft(internal) ? null : classPath.rootOf(internal);
@@ -61,9 +76,13 @@ public final class AppLoader extends URLClassLoader {
         return defineClass(name, bytes, 0, bytes.length, new CodeSource(root.url(), (CodeSigner[]) null));
     }
 
-    /** The runtime's one shared class. */
-    private static byte[] claimClass() {
-        return Objects.requireNonNull(Hierarchy.classFile(RUNTIME, CLAIM));
+    /** The runtime's own shared classes. */
+    private static boolean isBuiltIn(String name) {
+        return name.equals(CLAIM) || name.startsWith(UNDERSTUDY);
+    }
+
+    private static byte[] builtIn(String name) {
+        return Objects.requireNonNull(Hierarchy.classFile(RUNTIME, name));
     }
 
     /** Libraries read their own version from their package. */

@@ -42,14 +42,17 @@ final class Hierarchy implements ClassHierarchyResolver {
         this.ancestors = ancestors;
     }
 
-    /** Finds the shared classes, so that their ancestors are known even if those load first. */
-    void scan(ClassPath classPath) {
+    /** Finds the shared classes, so that their ancestors are known even if those load first. Returns their names. */
+    List<String> scan(ClassPath classPath) {
+        List<String> shared = new ArrayList<>();
         for (String name : classPath.names()) {
             byte[] bytes = Objects.requireNonNull(classPath.read(name));
             if (new String(bytes, StandardCharsets.ISO_8859_1).contains(ANNOTATION) && isShared(name)) {
                 addAncestors(name);
+                shared.add(name);
             }
         }
+        return shared;
     }
 
     /** Returns a superclass for which it is too late, if there is one. */

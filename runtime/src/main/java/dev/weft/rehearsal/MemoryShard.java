@@ -1,0 +1,83 @@
+package dev.weft.rehearsal;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.model.Stamp;
+import dev.weft.replication.Shards;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The stage's one shard. A write is saved a moment later, so that threads wait for saves as they really do. */
+final class MemoryShard implements Shards {
+    static final int TERM = 1;
+
+    private static final long SAVE_NANOS = 1_000_000;
+
+    private final Loop loop;
+    private final Map<Ref, byte[]> values = new HashMap<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private long written = Stamp.of(TERM, 0);
+    private long saved = written;
+
+    MemoryShard(Loop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public boolean serves(int shard) {
+        return true;
+    }
+
+    @Override
+    public int term(int shard) {
+        return TERM;
+    }
+
+    @Override
+    public byte @Nullable [] read(int shard, Ref ref) {
+        return values.get(ref);
+    }
+
+    @Override
+    public long write(int shard, Ref ref, byte @Nullable [] value) {
+        values.compute(ref, (_, _) -> value);
+        loop.schedule(SAVE_NANOS, () -> {
+            saved = written;
+            listeners.forEach(listener -> listener.saved(shard));
+        });
+        return ++written;
+    }
+
+    @Override
+    public long written(int shard) {
+        return written;
+    }
+
+    @Override
+    public long saved(int shard, int term) {
+        return saved;
+    }
+
+    @Override
+    public boolean congested(int shard) {
+        return false;
+    }
+
+    @Override
+    public List<Ref> refs(int shard, byte[] prefix) {
+        return values.keySet().stream().filter(ref -> ref.startsWith(prefix)).toList();
+    }
+
+    @Override
+    public boolean isEmpty(int shard) {
+        return values.isEmpty();
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+}

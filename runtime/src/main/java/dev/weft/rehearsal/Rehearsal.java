@@ -1,0 +1,98 @@
+package dev.weft.rehearsal;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.objects.AppCode;
+import dev.weft.spi.Backend;
+import dev.weft.thread.Threads;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the real weaver, codec and thread runtime as a node and a client of a {@link Stage}.
+ *
+ * <p>Nothing of the application's can reach the stage, and be lost with it: only a process's first member rehearses, so
+ * no handles exist yet, and the public API, which makes them, is not pointed at it.
+ */
+public final class Rehearsal implements AutoCloseable {
+    /** Woven like an application's, with the classes nested in it. */
+    public static final String UNDERSTUDY = "dev.weft.rehearsal.Understudy";
+
+    private static final Duration LIMIT = Duration.ofSeconds(30);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    private static final AtomicBoolean BEGUN = new AtomicBoolean();
+    private static final CompletableFuture<Void> OVER = new CompletableFuture<>();
+
+    private Rehearsal() {}
+
+    /** Returns at once, so that it overlaps the rest of the start. The loop must stay open until this is closed. */
+    public static Rehearsal begin(Loop loop) {
+        if (BEGUN.compareAndSet(false, true)) {
+            Thread.ofPlatform().name("weft-rehearsal").daemon().start(() -> {
+                try {
+                    run(loop);
+                } catch (Exception | Error e) {
+                    LOG.warn("could not warm up; this process's first calls will be slow", e);
+                } finally {
+                    OVER.complete(null);
+                }
+            });
+        }
+        return new Rehearsal();
+    }
+
+    /** Waits for the end. Only then may a member be made. */
+    @Override
+    public void close() {
+        OVER.join();
+    }
+
+    static void run(Loop loop) throws Exception {
+        AppCode code = AppCode.load(List.of());
+        Class<?> understudy = Class.forName(UNDERSTUDY, false, code.loader());
+        try (Stage stage = new Stage(loop, code)) {
+            Backend api = stage.api();
+            api.start(null, () -> understudy.getMethod("perform", Backend.class).invoke(null, api))
+                    .join(LIMIT);
+            fromAfar(stage.client(), stage.node(), Ref.of(UNDERSTUDY, "afar"));
+        }
+    }
+
+    /** Woven code knows only one member, so the messages between two are sent without it. */
+    private static void fromAfar(Threads client, Threads node, Ref ref) throws Exception {
+        CountDownLatch inside = new CountDownLatch(1);
+        Callable<Boolean> waits = () -> {
+            client.enter(ref);
+            try {
+                inside.countDown();
+                client.await(ref, 0);
+                return false;
+            } catch (InterruptedException e) {
+                return true;
+            } finally {
+                client.exit(ref);
+            }
+        };
+        Threads.Outcome waiter = client.start(null, waits, _ -> new byte[0]);
+        if (!inside.await(LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
+            throw new TimeoutException("a monitor was not granted");
+        }
+        // Granted only once the other waits.
+        client.enter(ref);
+        client.exit(ref);
+        client.interrupt(waiter.thread());
+        node.join(waiter.thread(), LIMIT.toNanos());
+        if (!Boolean.TRUE.equals(waiter.value())) {
+            throw new IllegalStateException("a wait was not interrupted", waiter.thrown());
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package dev.weft.rehearsal;
+
+import dev.weft.link.Links;
+import dev.weft.loop.Loop;
+import dev.weft.member.Member;
+import dev.weft.membership.Membership;
+import dev.weft.membership.View;
+import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.objects.AppCode;
+import dev.weft.objects.ObjectSpace;
+import dev.weft.placement.ShardMap;
+import dev.weft.spi.Backend;
+import dev.weft.thread.ThreadRuntime;
+import dev.weft.thread.Threads;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster of one node and one client, in memory, in which nothing fails. */
+final class Stage implements AutoCloseable {
+    private static final Part NODE = new Part(1, "node", "stage", true, new Address("stage", 1));
+    private static final Part CLIENT = new Part(2, "client", "stage", false, new Address("stage", 2));
+
+    private final Loop loop;
+    private final Map<Long, Seat> seats = new HashMap<>();
+    private final View view = new Cast();
+    private final ThreadRuntime node;
+    private final ThreadRuntime client;
+    private @Nullable ObjectSpace space;
+
+    private record Part(long incarnation, String name, String machine, boolean isNode, Address address)
+            implements View.Member {}
+
+    Stage(Loop loop, AppCode code) {
+        this.loop = loop;
+        try (var _ = loop.lock()) {
+            Seat nodeSeat = new Seat(NODE.incarnation);
+            Seat clientSeat = new Seat(CLIENT.incarnation);
+            node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), code.loader(), runtime -> {
+                space = new ObjectSpace(code, runtime, NODE.name);
+                return space.application();
+            });
+            client = new ThreadRuntime(loop, clientSeat, clientSeat, null, code.loader(), _ -> space().application());
+            nodeSeat.listeners.forEach(Membership.Listener::joined);
+            clientSeat.listeners.forEach(Membership.Listener::joined);
+        }
+    }
+
+    private ObjectSpace space() {
+        return Objects.requireNonNull(space);
+    }
+
+    /** Points woven code at the node, and returns its backend. */
+    Backend api() {
+        return space().installHooks();
+    }
+
+    Threads node() {
+        return node;
+    }
+
+    Threads client() {
+        return client;
+    }
+
+    @Override
+    public void close() {
+        try (var _ = loop.lock()) {
+            client.close();
+            node.close();
+        }
+        space().removeHooks();
+    }
+
+    /** One member's surroundings. */
+    private final class Seat implements Membership, Links {
+        private final long self;
+        private final List<Listener> listeners = new ArrayList<>();
+        private final Map<Lane, Handler> handlers = new HashMap<>();
+
+        Seat(long self) {
+            this.self = self;
+            seats.put(self, this);
+        }
+
+        @Override
+        public void send(long to, Lane lane, Writable message) {
+            Out out = new Out();
+            message.write(out);
+            Handler handler = Objects.requireNonNull(
+                    Objects.requireNonNull(seats.get(to)).handlers.get(lane));
+            loop.atBatchEnd(() -> handler.receive(self, new In(out.toBytes())));
+        }
+
+        @Override
+        public void handle(Lane lane, Handler handler) {
+            handlers.put(lane, handler);
+        }
+
+        @Override
+        public long backlog(long peer, Lane lane) {
+            return 0;
+        }
+
+        @Override
+        public void expect(long peer, int change) {}
+
+        @Override
+        public long silenceNanos(long peer) {
+            return 0;
+        }
+
+        @Override
+        public long self() {
+            return self;
+        }
+
+        @Override
+        public View view() {
+            return view;
+        }
+
+        @Override
+        public boolean leased() {
+            return true;
+        }
+
+        @Override
+        public void listen(Listener listener) {
+            listeners.add(listener);
+        }
+
+        @Override
+        public void catchUp(long epoch) {}
+
+        @Override
+        public void complain(long peer) {}
+
+        @Override
+        public void suspect(long peer) {}
+
+        @Override
+        public void condemn(ThreadId thread, String reason) {}
+
+        @Override
+        public void report(long epoch, List<View.Stuck> stuck) {}
+
+        @Override
+        public void place(byte[] report) {}
+    }
+
+    /** The only view. */
+    private static final class Cast implements View, ShardMap {
+        @Override
+        public long epoch() {
+            return CLIENT.incarnation;
+        }
+
+        @Override
+        public long fenceEpoch() {
+            return 0;
+        }
+
+        @Override
+        public long stableEpoch() {
+            return 0;
+        }
+
+        @Override
+        public Collection<Member> members() {
+            return List.of(NODE, CLIENT);
+        }
+
+        @Override
+        public @Nullable Member member(long incarnation) {
+            return incarnation == NODE.incarnation ? NODE : incarnation == CLIENT.incarnation ? CLIENT : null;
+        }
+
+        @Override
+        public String describeGone(long incarnation) {
+            return "incarnation " + incarnation;
+        }
+
+        @Override
+        public Map<ThreadId, String> condemned() {
+            return Map.of();
+        }
+
+        @Override
+        public List<Stuck> stuck() {
+            return List.of();
+        }
+
+        @Override
+        public ShardMap shards() {
+            return this;
+        }
+
+        @Override
+        public int count() {
+            return 1;
+        }
+
+        @Override
+        public long primary(int shard) {
+            return NODE.incarnation;
+        }
+
+        @Override
+        public int term(int shard) {
+            return MemoryShard.TERM;
+        }
+
+        @Override
+        public int generation(int shard) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package dev.weft.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.loop.CarrierLoop;
+import dev.weft.objects.AppCode;
+import dev.weft.spi.Backend;
+import dev.weft.spi.Backends;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+    private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
+
+    /** A member only logs a failed rehearsal, so nothing else would show that a change has broken it. */
+    @Test
+    void runsToItsEnd() throws Exception {
+        try (CarrierLoop loop = CarrierLoop.start(bugs::add)) {
+            Rehearsal.run(loop);
+        }
+        assertThat(bugs).isEmpty();
+    }
+
+    @Test
+    void theApplicationCannotReachTheStage() {
+        try (CarrierLoop loop = CarrierLoop.start(bugs::add);
+                Stage stage = new Stage(loop, AppCode.load(List.of()))) {
+            Backend api = stage.api();
+            assertThat(api.nodeName()).isEqualTo("node");
+            assertThatThrownBy(Backends::current).hasMessageContaining("not running");
+        }
+    }
+}

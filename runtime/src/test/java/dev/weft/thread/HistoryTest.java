@@ -1,0 +1,75 @@
+package dev.weft.thread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Stamp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    private static final int SHARDS = 3;
+    private static final Deps.Filter ALL = (_, _) -> true;
+
+    private final Random random = new Random(1);
+
+    private record Write(byte[] state, Deps deps) {}
+
+    /** Dependencies are saved at random, the value is stored and loaded at random, and then every shard is cut. */
+    @Test
+    void aLossLeavesTheStateBeforeTheFirstWriteThatDependedOnIt() {
+        for (int round = 0; round < 5_000; round++) {
+            long[] written = new long[SHARDS];
+            long[] saved = new long[SHARDS];
+            Deps.Filter unsaved = (shard, stamp) -> Stamp.index(stamp) > saved[shard];
+            List<Write> writes = new ArrayList<>(List.of(new Write(state(), Deps.NONE)));
+            History history = History.of(writes.getFirst().state());
+            Deps seen = Deps.NONE;
+            for (int left = random.nextInt(12); left > 0; left--) {
+                int shard = random.nextInt(SHARDS);
+                if (random.nextBoolean()) {
+                    seen = seen.union(Deps.of(shard, Stamp.of(1, ++written[shard])));
+                } else {
+                    saved[shard] = random.nextLong(saved[shard], written[shard] + 1);
+                }
+                seen = seen.filter(unsaved);
+                writes.add(new Write(state(), seen));
+                history = history.then(writes.getLast().state(), seen, unsaved);
+                if (random.nextBoolean()) {
+                    history = History.decode(history.encode(), unsaved);
+                }
+            }
+            Arrays.setAll(saved, shard -> random.nextLong(saved[shard], written[shard] + 1));
+
+            History left = History.decode(history.encode(), ALL).without(unsaved);
+
+            assertThat(left.state())
+                    .isEqualTo(writes.stream()
+                            .takeWhile(write -> !write.deps().any(unsaved))
+                            .toList()
+                            .getLast()
+                            .state());
+            assertThat(left.recorded().any(unsaved)).isFalse();
+        }
+    }
+
+    @Test
+    void versionsGoOnceTheirDependenciesAreSaved() {
+        History history = History.of(state()).then(state(), Deps.of(0, Stamp.of(1, 1)), ALL);
+        Deps.Filter none = (_, _) -> false;
+
+        assertThat(History.decode(history.encode(), ALL).versions()).hasSize(1);
+        assertThat(History.decode(history.encode(), none).versions()).isEmpty();
+        assertThat(history.then(state(), Deps.NONE, none).versions()).isEmpty();
+    }
+
+    private byte[] state() {
+        byte[] state = new byte[random.nextInt(40)];
+        for (int i = 0; i < state.length; i += 1 + random.nextInt(10)) {
+            state[i] = (byte) random.nextInt();
+        }
+        return state;
+    }
+}

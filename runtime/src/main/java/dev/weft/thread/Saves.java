@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -162,7 +163,18 @@ final class Saves {
     }
 
     private void write(Strand strand, Cell cell, byte @Nullable [] state) {
-        strand.await(new Write(strand, cell, state));
+        Write write = new Write(strand, cell, state);
+        try {
+            strand.await(write);
+        } catch (ThreadFailedError e) {
+            if (write.request != null) {
+                // The primary may take the record yet, and then only it would know the object's state.
+                try (var _ = site.loop.lock()) {
+                    site.cells.discard(cell, "thread " + strand.id + " failed while saving " + cell.ref + " in a move");
+                }
+            }
+            throw e;
+        }
     }
 
     /** A step: done once the record is in the log, saved or not. A null state deletes. */

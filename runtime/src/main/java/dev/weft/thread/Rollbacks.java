@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.ThreadFailedError;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -71,7 +72,11 @@ final class Rollbacks {
 
     private void freeMonitor(Strand strand, Cell cell) {
         if (needsUndoing(cell, cell.heldTouched)) {
-            Strand janitor = undo(cell, cell.heldTouched, () -> {}, holder -> passOn(holder, cell));
+            Strand janitor = undo(cell, cell.heldTouched, () -> {}, holder -> {
+                if (holder.death == null) { // otherwise it is fenced in its turn
+                    passOn(holder, cell);
+                }
+            });
             site.monitors.transfer(strand, janitor, cell);
         } else {
             passOn(strand, cell);
@@ -89,14 +94,24 @@ final class Rollbacks {
         return fields != 0 && !cell.discarded && site.expelled() == null;
     }
 
-    /** Starts a janitor that puts the fields back. Both actions run under the lock, with no save under way for the first. */
+    /**
+     * Starts a janitor that puts the fields back. Both actions run under the lock, the first with no save under way. The
+     * last runs even if the janitor fails, since it gives up the use of the cell that would keep newcomers out for ever.
+     */
     Strand undo(Cell cell, long fields, Runnable first, Consumer<Strand> last) {
         return site.origin.chore(janitor -> {
-            site.saves.rollBack(janitor, cell, fields, first);
-            janitor.await(() -> {
-                last.accept(janitor);
-                return true;
-            });
+            try {
+                site.saves.rollBack(janitor, cell, fields, first);
+                janitor.await(() -> {
+                    last.accept(janitor);
+                    return true;
+                });
+            } catch (ThreadFailedError e) {
+                try (var _ = site.loop.lock()) {
+                    site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back");
+                    last.accept(janitor);
+                }
+            }
         });
     }
 }

@@ -223,6 +223,7 @@ final class Calls {
             site.joins.watch(strand);
             return true;
         }
+        site.joins.unwatch(strand);
         strand.thread = null;
         if (strand.held == null) {
             site.strands.remove(strand.id);

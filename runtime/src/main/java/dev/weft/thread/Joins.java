@@ -62,13 +62,21 @@ final class Joins {
 
     /** A strand that holds an application lock between calls is in no footprint, so it watches its origin. */
     void watch(Strand strand) {
-        if (!strand.watchesOrigin) {
-            strand.watchesOrigin = true;
-            var _ = ask(strand.id, false).reply.thenRun(() -> {
+        if (strand.watch == null) {
+            strand.watch = ask(strand.id, false);
+            var _ = strand.watch.reply.thenRun(() -> {
                 if (strand.pins > 0 && site.strands.get(strand.id) == strand) {
                     site.fence.kill(strand, "it ended or failed while it held a lock on " + site.nameOf(site.self));
                 }
             });
+        }
+    }
+
+    /** Otherwise a long-lived thread would leave a question here, and at its origin, for each lock that it ever took. */
+    void unwatch(Strand strand) {
+        if (strand.watch != null) {
+            cancel(strand.watch);
+            strand.watch = null;
         }
     }
 

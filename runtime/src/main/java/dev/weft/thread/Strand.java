@@ -110,7 +110,9 @@ final class Strand implements Loop.Gate {
     @Nullable
     Set<Cell> pinned;
 
-    boolean watchesOrigin;
+    /** See {@link Joins#watch}. */
+    Joins.@Nullable Query watch;
+
     long[] raised = Baggage.NONE;
     long[] anchors = Baggage.NONE;
     boolean overloaded;
@@ -393,14 +395,17 @@ final class Strand implements Loop.Gate {
 
     /** For the strand's own thread to throw. */
     ThreadFailedError failure(Death dead) {
+        boolean retried;
         try (var _ = site.loop.lock()) {
+            retried = dead.thrown && isStarted() && !isInside();
             dead.thrown = true;
             if (dead.kicked) {
                 dead.kicked = false;
                 clearInterrupt();
             }
         }
-        return new ThreadFailedError(describe(dead));
+        String advice = retried ? ". A thread from Weft.start stays dead: to retry, start a new one." : "";
+        return new ThreadFailedError(describe(dead) + advice);
     }
 
     String describe(Death dead) {

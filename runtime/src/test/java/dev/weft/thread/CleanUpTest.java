@@ -1,0 +1,141 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.COUNTER;
+import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Stamp;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Join;
+import dev.weft.thread.Message.LoanWrite;
+import dev.weft.thread.Message.LoanWritten;
+import dev.weft.thread.Message.Return;
+import dev.weft.thread.Message.TellSaved;
+import dev.weft.thread.Message.Unjoin;
+import dev.weft.wire.In;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a thread leaves behind, in windows too narrow for random faults to find. */
+@Timeout(60)
+class CleanUpTest {
+    private final LoneNode node = new LoneNode();
+
+    @AfterEach
+    void close() {
+        node.close();
+    }
+
+    @Test
+    void aBorrowedObjectGoesHomeIfItsWriterDiesWithTheWriteInFlight() throws Exception {
+        // A reader keeps the object on loan.
+        CompletableFuture<Boolean> leave = new CompletableFuture<>();
+        CompletableFuture<Boolean> inside = new CompletableFuture<>();
+        node.method = frame -> {
+            inside.complete(true);
+            leave.join();
+            node.threads.enter(COUNTER);
+            try {
+                return ((Counter) frame.body()).value;
+            } finally {
+                node.threads.exit(COUNTER);
+            }
+        };
+        Threads.Outcome reader = node.call();
+        inside.get();
+        node.method = frame -> {
+            node.threads.enter(COUNTER);
+            node.handOver();
+            increment(frame);
+            node.threads.exit(COUNTER);
+            return 0;
+        };
+        Threads.Outcome writer = node.call();
+
+        LoanWrite inFlight = (LoanWrite) node.next(LoanWrite.class);
+        node.kill(writer.thread());
+        ended(writer);
+        node.hear(new LoanWritten(inFlight.request(), Stamp.of(1, 2)));
+        node.hear(new TellSaved(new long[] {0, Stamp.of(1, 2)}));
+        leave.complete(true);
+
+        // The primary has saved 1, so nobody may now be told 0.
+        assertThat(ended(reader).value()).isNotEqualTo((byte) 0);
+        assertThat(((LoanWrite) node.next(LoanWrite.class)).giveBack()).isTrue();
+    }
+
+    @Test
+    void anObjectIsServedAgainAfterItsRollbackFailed() throws Exception {
+        Function<Frame, Byte> read = node.method;
+        node.restoreFails = true;
+        node.method = frame -> {
+            increment(frame);
+            node.kill(node.threads.current());
+            return 0;
+        };
+        assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
+
+        node.method = read;
+        Threads.Outcome outcome;
+        do {
+            outcome = ended(node.call());
+            assertThat(outcome.thrown())
+                    .satisfiesAnyOf(
+                            thrown -> assertThat(thrown).isNull(),
+                            thrown -> assertThat(thrown).hasMessageNotContaining("cannot be served"));
+        } while (!Objects.equals(outcome.value(), (byte) 0));
+    }
+
+    @Test
+    void aNodeStopsWatchingAThreadThatHasUnlocked() throws Exception {
+        ThreadId visitor = new ThreadId(PEER, 1);
+        callAndPin(visitor, 1);
+        Join watch = (Join) node.next(Join.class);
+
+        callAndPin(visitor, -1);
+
+        assertThat(node.next(Unjoin.class)).isEqualTo(new Unjoin(watch.query(), visitor));
+    }
+
+    @Test
+    void aStartedThreadThatRetriesIsToldThatItStaysDead() throws Exception {
+        Callable<?> retry = () -> {
+            node.kill(node.threads.current());
+            try {
+                return node.threads.call(COUNTER, Reply.EMPTY);
+            } catch (ThreadFailedError e) {
+                return node.threads.call(COUNTER, Reply.EMPTY);
+            }
+        };
+        CompletableFuture<Throwable> second = new CompletableFuture<>();
+        node.threads.start(null, () -> second.complete(catchThrowable(retry::call)), _ -> Reply.EMPTY);
+
+        assertThat(second.get()).hasMessageContaining("stays dead");
+    }
+
+    private void callAndPin(ThreadId thread, int change) throws InterruptedException {
+        node.method = _ -> {
+            node.threads.pin(change);
+            return 0;
+        };
+        Baggage baggage = Baggage.read(new In(new byte[16])); // empty
+        node.hear(new Call(thread, 1, 0, new Footprint(1), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        node.next(Return.class);
+    }
+
+    private static void increment(Frame frame) {
+        frame.written |= 1;
+        Counter counter = (Counter) frame.body();
+        counter.value = (byte) (counter.value + 1);
+    }
+}

@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
-    private static final long BATCH_NANOS = Long.getLong("weft.batch", 1_000_000);
+    private static final long BATCH_NANOS = 1_000_000;
     private static final long HOLD_UP_MEMORY_NANOS = 10_000_000;
+    private static final long STAY_AWAKE_NANOS = 500_000;
     private static final int POSTED_PER_ROUND = 4_096;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final Duration CLOSE_LIMIT = Duration.ofSeconds(5);
@@ -226,29 +227,35 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             long start = nanoTime();
             long sleepNanos = runBatch(start);
             sockets.runNonBlockingTasks(0);
-            sleepNanos = Math.max(0, sleepNanos - pace(start));
+            sleepNanos = pace(start, sleepNanos);
             sockets.run(sleepNanos == 0 || last ? NO_WAIT : sleepNanos, NO_TASKS);
             maySleep = false;
         }
     }
 
-    /** Lets messages gather, unless a contended lock would be held the longer for it. Returns how long that took. */
-    private long pace(long batchStart) {
+    /**
+     * Short of cores, lets messages gather, unless a contended lock would be held the longer for it. With cores to spare,
+     * stays awake for that lock's next message, since waking takes longer than a hop. Returns how long to sleep then.
+     */
+    private long pace(long batchStart, long sleepNanos) {
         if (scheduler.takeHoldUp()) {
             holdUpNanos = batchStart;
         }
         long gap = pacer.gapNanos(batchStart, scheduler.leaderOs());
-        if (gap == 0 || batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
-            return 0;
+        if (gap == 0) {
+            return batchStart - holdUpNanos < STAY_AWAKE_NANOS ? 0 : sleepNanos;
+        }
+        if (batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
+            return sleepNanos;
         }
         long left = batchStart + gap - nanoTime();
         if (left <= 0) {
-            return 0;
+            return sleepNanos;
         }
         VirtualThreads.pin();
         LockSupport.parkNanos(left);
         VirtualThreads.unpin();
-        return left;
+        return Math.max(0, sleepNanos - left);
     }
 
     /** Returns how long the loop may sleep. */

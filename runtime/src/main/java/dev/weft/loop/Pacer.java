@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Pacer {
     private static final long WINDOW_NANOS = 100_000_000;
     private static final long SHORTEST_GAP_NANOS = 125_000;
-    private static final long LONGEST_GAP_NANOS = Long.getLong("weft.gap", 1_000_000);
+    private static final long LONGEST_GAP_NANOS = 1_000_000;
 
     /** With fewer batches in a window, there is nothing to merge. */
     private static final int BUSY_BATCHES = 100;

@@ -15,7 +15,7 @@ public final class ObjectSpace implements AutoCloseable {
 
     final Threads threads;
     final Messages messages;
-    final Calls calls;
+    final Dispatch calls;
     private final Bodies bodies;
     private final Backend backend;
 
@@ -25,7 +25,7 @@ public final class ObjectSpace implements AutoCloseable {
         Values values = new ValueCodec(code.loader(), catalog);
         this.threads = threads;
         this.messages = new Messages(values);
-        this.calls = new Calls(threads, messages);
+        this.calls = new Dispatch(threads, messages);
         this.bodies = new Bodies(catalog, values, messages);
         this.backend = new ClusterBackend(this, threads, nodeName);
     }

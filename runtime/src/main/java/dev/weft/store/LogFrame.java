@@ -30,7 +30,7 @@ record LogFrame(long segment, int format, int owner, long start, long floor, int
         int length = frame.size() - HEADER;
         Out header = new Out(HEADER)
                 .i64(segment)
-                .i32(Identity.FORMAT)
+                .i32(FolderOwner.FORMAT)
                 .i32(owner)
                 .i64(start)
                 .i64(floor);

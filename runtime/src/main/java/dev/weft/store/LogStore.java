@@ -73,7 +73,7 @@ public final class LogStore implements Store, Closeable {
     public static LogStore open(
             Loop loop, Disk disk, String cluster, String node, Executor writer, Executor janitor, Sizes sizes)
             throws IOException {
-        Recovery recovered = Recovery.run(disk, new Identity(cluster, node), sizes);
+        Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), sizes);
         try (var _ = loop.lock()) {
             LogStore store = new LogStore(loop, disk, recovered, writer, janitor, sizes);
             store.log.segments.release(store.contents.floor(recovered.end));

@@ -20,7 +20,7 @@ final class Recovery {
 
     private static final int PARALLEL_BYTES = 1 << 20;
 
-    final Identity identity;
+    final FolderOwner identity;
     final Contents contents = new Contents();
 
     /** The files that have frames, oldest first. */
@@ -43,12 +43,12 @@ final class Recovery {
     private byte[] lastFrame = Bytes.NONE;
     private int lastOffset;
 
-    private Recovery(Disk disk, Identity identity) {
+    private Recovery(Disk disk, FolderOwner identity) {
         this.disk = disk;
         this.identity = identity;
     }
 
-    static Recovery run(Disk disk, Identity identity, LogStore.Sizes sizes) throws IOException {
+    static Recovery run(Disk disk, FolderOwner identity, LogStore.Sizes sizes) throws IOException {
         boolean marked = identity.check(disk);
         Recovery found = new Recovery(disk, identity);
         found.read();
@@ -114,8 +114,8 @@ final class Recovery {
     }
 
     private void take(LogFrame frame, Slice records, List<Replay.Batch> batches) throws IOException {
-        if (frame.format() != Identity.FORMAT) {
-            throw Identity.tooNew(disk, Integer.toString(frame.format()));
+        if (frame.format() != FolderOwner.FORMAT) {
+            throw FolderOwner.tooNew(disk, Integer.toString(frame.format()));
         }
         if (frame.owner() != identity.mark()) {
             throw identity.foreign(disk, "another node or cluster");

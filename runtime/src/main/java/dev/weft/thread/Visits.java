@@ -21,7 +21,7 @@ final class Visits {
     private static final Set<String> ENTRIES = Set.of(
             "dev.weft.objects.Bodies.invoke",
             "dev.weft.objects.Bodies.construct",
-            "dev.weft.objects.Calls$Visit.apply");
+            "dev.weft.objects.Dispatch$Visit.apply");
 
     private static final List<String> RUNTIME = Stream.of(
                     "objects", "thread", "values", "loop", "spi", "cli", "console")

@@ -65,7 +65,7 @@ final class MethodWeaver {
 
     static void weave(WovenClass owner, ClassBuilder builder, MethodModel method, Listing listing) {
         int flags = method.flags().flagsMask();
-        boolean locks = Monitors.locksShareable(owner, method);
+        boolean locks = MonitorSites.locksShareable(owner, method);
         if (locks) {
             flags &= ~ClassFile.ACC_SYNCHRONIZED;
         }
@@ -107,7 +107,7 @@ final class MethodWeaver {
         }
         BitSet polls = isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
-        Monitors monitors = new Monitors(this);
+        MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
         int loopEnd = -1;

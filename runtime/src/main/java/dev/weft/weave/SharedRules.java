@@ -63,7 +63,7 @@ final class SharedRules {
         for (int i = 0; i < listing.size(); i++) {
             locksClass |= listing.at(i) instanceof ConstantInstruction constant
                     && constant.constantValue() instanceof ClassDesc
-                    && Monitors.opensBlock(listing, listing.next(i));
+                    && MonitorSites.opensBlock(listing, listing.next(i));
             if (listing.at(i) instanceof FieldInstruction access && isOwnTable(model, access)) {
                 ClassDesc owner = model.thisClass().asSymbol();
                 Operands operands = new Operands(owner, method, method.code().orElseThrow(), listing);

@@ -19,8 +19,8 @@ import java.util.Objects;
 /**
  * Weaves one class at a time. Safe for many threads.
  *
- * <p>Every class gets new code for monitors ({@link Monitors}), fields of shared objects and statics ({@link
- * FieldSites}), calls of unwoven code ({@link CallSites}), lambdas ({@link Lambdas}), reference comparisons and {@link
+ * <p>Every class gets new code for monitors ({@link MonitorSites}), fields of shared objects and statics ({@link
+ * FieldSites}), calls of unwoven code ({@link CallSites}), lambdas ({@link LambdaSites}), reference comparisons and {@link
  * Polls}. A shareable class also gets an {@link Identity}, a constructor for blank instances, and {@link Prologues}.
  */
 final class Weaver {

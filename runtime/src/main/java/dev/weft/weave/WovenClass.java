@@ -31,7 +31,7 @@ final class WovenClass {
 
     final Map<MethodModel, Listing> listings = new LinkedHashMap<>();
     final Set<String> recursive;
-    final Lambdas lambdas = new Lambdas(this);
+    final LambdaSites lambdas = new LambdaSites(this);
 
     /** Why this shared class must not be used, if so. */
     final @Nullable String refusal;

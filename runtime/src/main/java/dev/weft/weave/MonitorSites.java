@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a block covers its own {@code monitorexit}, and would loop if a hook threw there. So that range is cut short at the
  * instruction, and {@link Hooks#exited} comes after it, still within every outer range.
  */
-final class Monitors {
+final class MonitorSites {
     private final MethodWeaver site;
     private final Listing listing;
     private final CodeBuilder code;
@@ -46,7 +46,7 @@ final class Monitors {
 
     private record Cut(ExceptionCatch range, Label end) {}
 
-    Monitors(MethodWeaver site) {
+    MonitorSites(MethodWeaver site) {
         this.site = site;
         this.listing = site.listing;
         this.code = site.code;

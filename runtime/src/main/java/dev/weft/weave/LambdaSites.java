@@ -24,7 +24,7 @@ import java.util.UUID;
  * Rewrites one class's lambdas and method references. Each becomes serializable, which is how it tells the value codec
  * what it is. A reference to a method whose calls are woven goes through a bridge, a static method that makes the call.
  */
-final class Lambdas {
+final class LambdaSites {
     private static final DirectMethodHandleDesc ALT_METAFACTORY = ConstantDescs.ofCallsiteBootstrap(
             Names.desc(LambdaMetafactory.class),
             "altMetafactory",
@@ -39,7 +39,7 @@ final class Lambdas {
 
     private record Bridge(DirectMethodHandleDesc target, MethodTypeDesc type) {}
 
-    Lambdas(WovenClass owner) {
+    LambdaSites(WovenClass owner) {
         this.owner = owner;
     }
 

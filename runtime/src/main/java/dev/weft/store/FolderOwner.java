@@ -9,7 +9,7 @@ import java.util.List;
  * Whose a data folder is. The file is four lines of text: format, cluster, node, and the checksum of those. Each log
  * frame repeats the format and {@link #mark}, so a folder that has lost the file is still not mistaken.
  */
-record Identity(String cluster, String node) {
+record FolderOwner(String cluster, String node) {
     static final int FORMAT = 1;
 
     private static final String FILE = "identity";

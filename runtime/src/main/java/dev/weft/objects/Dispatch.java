@@ -10,11 +10,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The caller's side of an operation on a shared object whose body the thread is not already in. */
-final class Calls {
+final class Dispatch {
     private final Threads threads;
     private final Messages messages;
 
-    Calls(Threads threads, Messages messages) {
+    Dispatch(Threads threads, Messages messages) {
         this.threads = threads;
         this.messages = messages;
     }

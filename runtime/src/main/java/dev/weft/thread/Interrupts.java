@@ -30,6 +30,9 @@ final class Interrupts {
     private static final long BROADCAST_AFTER_NANOS = 40 * Limits.MILLI;
     private static final long BROADCAST_EVERY_NANOS = 10 * Limits.MILLI;
 
+    /** TCP resends a lost last packet after 200 ms, but at once if a later one arrives. So a broadcast is repeated. */
+    private static final int BROADCASTS = 3;
+
     /** Copies sent in one round, to all members together: overload must not feed itself. */
     private static final int BROADCAST_COPIES = 8_192;
 
@@ -38,7 +41,7 @@ final class Interrupts {
     /** Longer than a call can be in flight. */
     private static final long STRAY_NANOS = 6_000 * Limits.MILLI;
 
-    private record Sent(Interrupt interrupt, long atNanos, CompletableFuture<Void> done) {}
+    private record Sent(Interrupt interrupt, long atNanos, int broadcasts, CompletableFuture<Void> done) {}
 
     private record Strays(long atNanos, List<Interrupt> interrupts) {}
 
@@ -58,7 +61,7 @@ final class Interrupts {
     /** The future completes once the interrupt is raised, or the thread has ended or failed. */
     CompletableFuture<Void> send(ThreadId thread) {
         Sent sent = new Sent(
-                new Interrupt(thread, site.self, ++lastNumber), site.loop.nanoTime(), new CompletableFuture<>());
+                new Interrupt(thread, site.self, ++lastNumber), site.loop.nanoTime(), 0, new CompletableFuture<>());
         if (site.isGone(thread.origin())) {
             sent.done.complete(null);
             return sent.done;
@@ -155,6 +158,9 @@ final class Interrupts {
                         site.send(member.incarnation(), Links.Lane.URGENT, oldest.interrupt);
                     }
                     copies++;
+                }
+                if (oldest.broadcasts + 1 < BROADCASTS) {
+                    notBroadcast.add(new Sent(oldest.interrupt, now, oldest.broadcasts + 1, oldest.done));
                 }
             }
             notBroadcast.remove();

@@ -21,8 +21,11 @@ final class Limits {
 
     static final long TICK_NANOS = 100 * MILLI;
 
-    /** A silent callee, or an unserved shard, fails its callers after this. With a tick and the grace, under 5 s. */
+    /** A silent callee, or a save that does not end, fails its callers after this. With a tick and the grace, under 5 s. */
     static final long PATIENCE_NANOS = 4_000 * MILLI;
+
+    /** How long a call looks for an owner. One that turns up late may be cold, and the call must still end in 5 s. */
+    static final long SEARCH_NANOS = 3_000 * MILLI;
 
     /** How long a call waits for this process to rejoin. The nodes may be cold by then, so it keeps time for them. */
     static final long REJOIN_NANOS = 2_000 * MILLI;

@@ -47,7 +47,7 @@ final class Route {
     /** A step: done once there is an owner. Fails the thread if there is none for too long. */
     boolean find() {
         owner = locate();
-        if (delayed && !isHere() && delayNanos() > Limits.PATIENCE_NANOS) {
+        if (delayed && !isHere() && delayNanos() > Limits.SEARCH_NANOS) {
             site.fence.kill(strand, ref + " cannot be served: its shard has no primary with enough intact copies");
             strand.checkAlive();
         }

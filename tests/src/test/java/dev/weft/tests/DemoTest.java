@@ -56,7 +56,7 @@ class DemoTest {
     private Command start(String... args) {
         ProcessBuilder command =
                 Installation.current().command(Role.TOOL, List.of("-Djava.io.tmpdir=" + temp), List.of(args));
-        List<String> words = new ArrayList<>(List.of("env", "--default-signal=INT"));
+        List<String> words = new ArrayList<>(List.of("env", "--default-signal=INT", "TMPDIR=" + temp));
         words.addAll(command.command());
         return Command.start(command.command(words));
     }

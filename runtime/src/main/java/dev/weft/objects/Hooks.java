@@ -7,6 +7,14 @@ import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +32,7 @@ public final class Hooks {
     static {
         PLAIN.written = -1;
         PLAIN.reached = -1;
+        PLAIN.glanced = -1;
     }
 
     /** What the JVM locks in place of a shared object. */
@@ -132,6 +141,34 @@ public final class Hooks {
         if ((frame.reached & mask) != mask) {
             frame.reached |= mask;
         }
+    }
+
+    public static void glanced(Frame frame, long mask) {
+        if ((frame.glanced & mask) != mask) {
+            frame.glanced |= mask;
+        }
+    }
+
+    /** The method only looks things up in the field's value. */
+    public static void searched(@Nullable Object value, Frame frame, long mask) {
+        if (value == null || isUnchangedByLookups(value)) {
+            glanced(frame, mask);
+        } else {
+            reached(frame, mask);
+        }
+    }
+
+    /** Not a LinkedHashMap, whose get may reorder it, nor anything that would run application code on its contents. */
+    private static boolean isUnchangedByLookups(Object value) {
+        Class<?> type = value.getClass();
+        return type == HashMap.class
+                || type == ArrayList.class
+                || type == HashSet.class
+                || type == ConcurrentHashMap.class
+                || type == ArrayDeque.class
+                || type == LinkedHashSet.class
+                || (type == TreeMap.class && ((TreeMap<?, ?>) value).comparator() == null)
+                || (type == TreeSet.class && ((TreeSet<?>) value).comparator() == null);
     }
 
     public static boolean readsHere(@Nullable Object target, long mask) {

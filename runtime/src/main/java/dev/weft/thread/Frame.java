@@ -16,6 +16,9 @@ public final class Frame {
     /** The fields whose mutable contents were reached, and so may have changed, since the last save. */
     public long reached;
 
+    /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
+    public long glanced;
+
     private final Ref ref;
     final Strand strand;
     final Cell cell;

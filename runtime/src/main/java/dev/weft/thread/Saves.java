@@ -294,7 +294,7 @@ final class Saves {
         }
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand != culprit && (frame.touched() & replaced) != 0) {
+                if (frame.strand != culprit && ((frame.touched() | frame.glanced) & replaced) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
                 }
             }

@@ -1,43 +1,78 @@
 package dev.weft.values;
 
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers objects by identity, in order of arrival. A short list is searched, since a first identity hash is slow. */
 final class Numbering {
     private static final int SEARCHED = 24;
+    private static final int FIRST_INDEX = 128;
 
     private Object[] items = new Object[4];
     private int size;
-    private @Nullable IdentityHashMap<Object, Integer> index;
+
+    /**
+     * Open addressing, at most half full: an identity hash in the high half and 1 + a number in the low. Unlike an
+     * IdentityHashMap, it grows without visiting the objects, and scatters no references for the collector to track.
+     */
+    private long @Nullable [] index;
 
     /** The number that the item had, or -1 if it got the next one just now. */
     int numberOrAdd(Object item) {
-        if (index != null) {
-            Integer known = index.putIfAbsent(item, size);
-            if (known != null) {
-                return known;
-            }
-        } else {
-            for (int i = 0; i < size; i++) {
-                if (items[i] == item) {
-                    return i;
-                }
-            }
+        long[] table = index;
+        int known = table == null ? search(item) : findOrEnter(table, item, size);
+        if (known >= 0) {
+            return known;
         }
         if (size == items.length) {
             items = Arrays.copyOf(items, size * 4);
         }
         items[size++] = item;
         if (size == SEARCHED) {
-            index = new IdentityHashMap<>(4 * SEARCHED);
+            index = new long[FIRST_INDEX];
             for (int i = 0; i < size; i++) {
-                index.put(items[i], i);
+                findOrEnter(index, items[i], i);
+            }
+        } else if (table != null && 2 * size > table.length) {
+            index = grown(table);
+        }
+        return -1;
+    }
+
+    private int search(Object item) {
+        for (int i = 0; i < size; i++) {
+            if (items[i] == item) {
+                return i;
             }
         }
         return -1;
+    }
+
+    private int findOrEnter(long[] table, Object item, int number) {
+        int hash = System.identityHashCode(item);
+        int at = hash & (table.length - 1);
+        for (; table[at] != 0; at = (at + 1) & (table.length - 1)) {
+            if ((int) (table[at] >>> 32) == hash && items[(int) table[at] - 1] == item) {
+                return (int) table[at] - 1;
+            }
+        }
+        table[at] = (long) hash << 32 | (number + 1);
+        return -1;
+    }
+
+    private static long[] grown(long[] table) {
+        long[] larger = new long[2 * table.length];
+        for (long entry : table) {
+            if (entry != 0) {
+                int at = (int) (entry >>> 32) & (larger.length - 1);
+                while (larger[at] != 0) {
+                    at = (at + 1) & (larger.length - 1);
+                }
+                larger[at] = entry;
+            }
+        }
+        return larger;
     }
 
     List<Object> items() {

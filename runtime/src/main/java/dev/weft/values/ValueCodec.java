@@ -2,8 +2,10 @@ package dev.weft.values;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.ref.SoftReference;
 import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Values}. One instance serves one application. */
@@ -20,6 +22,9 @@ public final class ValueCodec implements Values {
     private static final int MAX_SIZE_HINT = 1 << 12;
 
     private final Kinds kinds;
+
+    /** The buffer of the last large save, which the next need not grow again. Whoever uses it takes it out. */
+    private final AtomicReference<@Nullable SoftReference<Out>> spare = new AtomicReference<>();
 
     private final ClassValue<Boolean> concurrent = new ClassValue<>() {
         @Override
@@ -56,7 +61,7 @@ public final class ValueCodec implements Values {
     public byte[] save(Object body) {
         ObjectKind kind = kinds.ofBody(body.getClass());
         for (int attempt = 1; ; attempt++) {
-            Out out = new Out(kind.lastSize + 32);
+            Out out = kind.lastSize < MAX_SIZE_HINT ? new Out(kind.lastSize + 32) : takeSpare();
             try {
                 new GraphWriter(kinds, out, MAX_STATE_BYTES, new Object[] {body}).writeBody(body, kind);
             } catch (ConcurrentModificationException e) {
@@ -67,8 +72,22 @@ public final class ValueCodec implements Values {
                         .refusal("cannot save " + body.getClass().getName());
             }
             kind.lastSize = Math.min(out.size(), MAX_SIZE_HINT);
-            return out.toBytes();
+            byte[] state = out.toBytes();
+            if (state.length >= MAX_SIZE_HINT) {
+                spare.set(new SoftReference<>(out));
+            }
+            return state;
         }
+    }
+
+    private Out takeSpare() {
+        SoftReference<Out> kept = spare.getAndSet(null);
+        Out out = kept == null ? null : kept.get();
+        if (out == null) {
+            return new Out(2 * MAX_SIZE_HINT);
+        }
+        out.truncate(0);
+        return out;
     }
 
     @Override

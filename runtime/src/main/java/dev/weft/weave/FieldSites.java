@@ -21,15 +21,13 @@ final class FieldSites {
     static void noteReads(MethodWeaver site, int from, int to) {
         for (int i = from; i <= to; i++) {
             if (site.listing.at(i) instanceof FieldInstruction access && !isPut(access)) {
-                note(site, i, access);
+                note(site, i, access, false);
             }
         }
     }
 
     static void weave(MethodWeaver site, int index, FieldInstruction access) {
-        if (isPut(access) || !site.readsNoted) {
-            note(site, index, access);
-        }
+        long searched = isPut(access) || !site.readsNoted ? note(site, index, access, true) : 0;
         if (setsConstant(site, access)) {
             site.code.dup().loadConstant(site.owner.desc);
             site.hook("constant");
@@ -37,6 +35,10 @@ final class FieldSites {
         FieldInfo field = shareableField(site, index, access);
         if (field == null || isOwn(site, index)) {
             site.code.with(access);
+            if (searched != 0) {
+                site.code.dup().aload(site.frameSlot).loadConstant(searched);
+                site.hook("searched");
+            }
         } else if (isPut(access)) {
             put(site, access, field, mask(site.owner.hierarchy, field, true));
         } else {
@@ -59,17 +61,26 @@ final class FieldSites {
                 && site.owner.model.majorVersion() >= ClassFile.JAVA_5_VERSION;
     }
 
-    /** Writes what needs no operand: exposure, and the mark for a field of the frame's own body. */
-    private static void note(MethodWeaver site, int index, FieldInstruction access) {
+    /**
+     * Writes what needs no operand: exposure, and the mark for a field of the frame's own body. If the caller will have
+     * the field's value and the mark depends on that, returns the mask instead.
+     */
+    private static long note(MethodWeaver site, int index, FieldInstruction access, boolean willHaveValue) {
         FieldInfo field = shareableField(site, index, access);
         if (field != null ? !field.isState() : isStatic(access) && exposes(site, access)) {
             site.expose();
         }
         long mask = field != null && isOwn(site, index) ? mask(site.owner.hierarchy, field, isPut(access)) : 0;
-        if (mask != 0) {
-            site.code.aload(site.frameSlot).loadConstant(mask);
-            site.hook(isPut(access) ? "written" : "reached");
+        if (mask == 0) {
+            return 0;
         }
+        Glance.Verdict verdict = isPut(access) ? Glance.Verdict.MAY_CHANGE : Glance.of(site, index);
+        if (verdict == Glance.Verdict.LOOKUP && willHaveValue) {
+            return mask;
+        }
+        site.code.aload(site.frameSlot).loadConstant(mask);
+        site.hook(isPut(access) ? "written" : verdict == Glance.Verdict.HARMLESS ? "glanced" : "reached");
+        return 0;
     }
 
     private static boolean exposes(MethodWeaver site, FieldInstruction access) {

@@ -4,13 +4,22 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.DiscontinuedInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,5 +91,37 @@ final class Listing {
     private static List<Label> targets(Label otherwise, List<SwitchCase> cases) {
         return Stream.concat(Stream.of(otherwise), cases.stream().map(SwitchCase::target))
                 .toList();
+    }
+
+    /** The loads on every path from the store until the slot is stored to again. */
+    List<Integer> loadsAfter(int store, int slot) {
+        List<Integer> loads = new ArrayList<>();
+        BitSet seen = new BitSet();
+        Deque<Integer> paths = new ArrayDeque<>(List.of(store + 1));
+        while (!paths.isEmpty()) {
+            int index = paths.pop();
+            CodeElement element = at(index);
+            if (element == null || seen.get(index)) {
+                continue;
+            }
+            seen.set(index);
+            for (ExceptionCatch range : catches) {
+                if (covers(range, index)) {
+                    paths.push(position(range.handler()));
+                }
+            }
+            if (element instanceof LoadInstruction load && load.slot() == slot) {
+                loads.add(index);
+            }
+            targets(element).forEach(target -> paths.push(position(target)));
+            boolean ends = element instanceof ReturnInstruction
+                    || element instanceof ThrowInstruction
+                    || (element instanceof BranchInstruction branch && branch.opcode() == Opcode.GOTO)
+                    || (element instanceof StoreInstruction again && again.slot() == slot);
+            if (!ends) {
+                paths.push(index + 1);
+            }
+        }
+        return loads;
     }
 }

@@ -1,24 +1,14 @@
 package dev.weft.weave;
 
 import dev.weft.objects.Use;
-import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.classfile.instruction.ThrowInstruction;
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /** Follows a value through one method, to tell whether a copy of it would do. Whatever is not understood is ANY. */
@@ -72,34 +62,10 @@ final class Uses {
         };
     }
 
-    /** Follows every path from the store until the slot is stored to again. */
     private Use ofLocal(int slot, int store, Set<Integer> following) {
         Use use = Use.PEEK;
-        BitSet seen = new BitSet();
-        Deque<Integer> paths = new ArrayDeque<>(List.of(store + 1));
-        while (!paths.isEmpty()) {
-            int index = paths.pop();
-            CodeElement element = listing.at(index);
-            if (element == null || seen.get(index)) {
-                continue;
-            }
-            seen.set(index);
-            for (ExceptionCatch range : listing.catches) {
-                if (listing.covers(range, index)) {
-                    paths.push(listing.position(range.handler()));
-                }
-            }
-            if (element instanceof LoadInstruction load && load.slot() == slot) {
-                use = use.or(of(index, following));
-            }
-            Listing.targets(element).forEach(target -> paths.push(listing.position(target)));
-            boolean ends = element instanceof ReturnInstruction
-                    || element instanceof ThrowInstruction
-                    || (element instanceof BranchInstruction branch && branch.opcode() == Opcode.GOTO)
-                    || (element instanceof StoreInstruction again && again.slot() == slot);
-            if (!ends) {
-                paths.push(index + 1);
-            }
+        for (int load : listing.loadsAfter(store, slot)) {
+            use = use.or(of(load, following));
         }
         return use;
     }

@@ -26,6 +26,7 @@ public final class ForgetfulThreads implements Threads {
     /** Shared with the woven scenarios, which see this class unwoven. */
     public static final AtomicInteger EXPOSURES = new AtomicInteger();
 
+    public static final AtomicInteger SAVES = new AtomicInteger();
     public static final AtomicInteger POLLS = new AtomicInteger();
     public static final AtomicInteger CHECKPOINTS = new AtomicInteger();
     public static final AtomicBoolean DEAD = new AtomicBoolean();
@@ -96,6 +97,7 @@ public final class ForgetfulThreads implements Threads {
             synchronized (cell) {
                 long fields = frame.written | frame.reached;
                 if (cell.state != null && cell.body != null && fields != 0) {
+                    SAVES.incrementAndGet();
                     cell.state = application.saveFields(cell.body, cell.state, fields);
                 }
                 if (--cell.frames == 0 && cell.body != null && !application.mustStay(cell.body)) {

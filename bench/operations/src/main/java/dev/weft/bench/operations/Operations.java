@@ -104,7 +104,7 @@ public final class Operations {
                     client.ask("change");
                     watch(cluster, client, "change", object);
                     Traffic reads = watch(cluster, client, "read", object);
-                    if (reads.diskBytes() > 0 || reads.sentBytes() > 0) {
+                    if (reads.dirtiedBytes() > 0 || reads.sentBytes() > 0) {
                         throw new UserError("read-only calls touched a disk or a backup: " + reads);
                     }
                 }
@@ -122,11 +122,11 @@ public final class Operations {
                 order + ", " + object,
                 String.format(
                         Locale.ROOT,
-                        "%s; each %.0f us CPU, %d B sent, %d B on disk",
+                        "%s; each %.0f us CPU, %d B sent, %d B written",
                         answer[1],
                         1e6 * used.cpuSeconds() / calls,
                         used.sentBytes() / calls,
-                        used.diskBytes() / calls));
+                        used.writtenBytes() / calls));
         return used;
     }
 
@@ -135,7 +135,7 @@ public final class Operations {
         for (Traffic last = Traffic.of(cluster); ; ) {
             Thread.sleep(300);
             Traffic now = Traffic.of(cluster);
-            if (now.sentBytes() == last.sentBytes() && now.diskBytes() == last.diskBytes()) {
+            if (now.sentBytes() == last.sentBytes() && now.dirtiedBytes() == last.dirtiedBytes()) {
                 return now;
             }
             last = now;

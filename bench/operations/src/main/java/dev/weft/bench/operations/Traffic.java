@@ -19,24 +19,29 @@ import java.util.regex.Pattern;
  * What the kernel has counted for a cluster's nodes.
  *
  * @param sentBytes from node to node, over TCP
- * @param diskBytes written, in whole pages
+ * @param writtenBytes passed to write calls: the log, and a few bytes for each wake-up of a thread
+ * @param dirtiedBytes of the page cache, in its own large units
  */
-record Traffic(long sentBytes, long diskBytes, double cpuSeconds) {
+record Traffic(long sentBytes, long writtenBytes, long dirtiedBytes, double cpuSeconds) {
     private static final Pattern SOCKET =
             Pattern.compile("(?m)^\\d+\\s+\\d+\\s+\\S+:(\\d+)\\s+\\S+:(\\d+)\\s+\\S+pid=(\\d+),(.*)$");
     private static final Pattern SENT = Pattern.compile("bytes_sent:(\\d+)");
-    private static final Pattern WRITTEN = Pattern.compile("(?m)^write_bytes: (\\d+)");
+    private static final Pattern WRITTEN = Pattern.compile("(?m)^wchar: (\\d+)");
+    private static final Pattern DIRTIED = Pattern.compile("(?m)^write_bytes: (\\d+)");
 
     static Traffic of(LocalCluster cluster) throws IOException {
         Set<Long> pids = new HashSet<>();
-        long disk = 0;
+        long written = 0;
+        long dirtied = 0;
         double cpu = 0;
         for (LocalProcess node : Lab.nodes(cluster)) {
             pids.add(node.pid());
-            disk += number(WRITTEN, Files.readString(Path.of("/proc/" + node.pid() + "/io")));
+            String io = Files.readString(Path.of("/proc/" + node.pid() + "/io"));
+            written += number(WRITTEN, io);
+            dirtied += number(DIRTIED, io);
             cpu += node.stat().orElseThrow().cpuSeconds();
         }
-        return new Traffic(sentAmong(pids), disk, cpu);
+        return new Traffic(sentAmong(pids), written, dirtied, cpu);
     }
 
     private static long sentAmong(Set<Long> pids) throws IOException {
@@ -62,6 +67,10 @@ record Traffic(long sentBytes, long diskBytes, double cpuSeconds) {
     }
 
     Traffic since(Traffic before) {
-        return new Traffic(sentBytes - before.sentBytes, diskBytes - before.diskBytes, cpuSeconds - before.cpuSeconds);
+        return new Traffic(
+                sentBytes - before.sentBytes,
+                writtenBytes - before.writtenBytes,
+                dirtiedBytes - before.dirtiedBytes,
+                cpuSeconds - before.cpuSeconds);
     }
 }

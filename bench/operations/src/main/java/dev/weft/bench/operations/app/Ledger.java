@@ -16,7 +16,9 @@ public class Ledger {
     private final Map<String, Entry> entries = new HashMap<>();
 
     private static final class Entry {
+        @SuppressWarnings("unused") // only saved
         private final String note;
+
         private long amount;
 
         Entry(String note) {
@@ -41,19 +43,11 @@ public class Ledger {
         if (numbers.length > 0) {
             numbers[slot] = amount;
         } else {
-            entry(slot).amount = amount;
+            Objects.requireNonNull(entries.get("key-" + slot)).amount = amount;
         }
     }
 
     public synchronized long get(int slot) {
-        return numbers.length > 0 ? numbers[slot] : entry(slot).amount;
-    }
-
-    public synchronized String note(int slot) {
-        return entry(slot).note;
-    }
-
-    private Entry entry(int slot) {
-        return Objects.requireNonNull(entries.get("key-" + slot));
+        return numbers.length > 0 ? numbers[slot] : Objects.requireNonNull(entries.get("key-" + slot)).amount;
     }
 }

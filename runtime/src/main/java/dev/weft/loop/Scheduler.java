@@ -37,6 +37,9 @@ final class Scheduler {
     /** So that urgent threads cannot starve the rest. */
     private static final int MOST_URGENT_IN_A_ROW = 8;
 
+    /** One is too few: a slice is wall time, so a carrier that loses its core may get nothing done in it. */
+    private static final int HURRIED_STRETCHES = 4;
+
     /** How long a thread that its gate refused may wait for its next try. */
     static final long RETRY_NANOS = 500_000;
 
@@ -170,7 +173,11 @@ final class Scheduler {
     }
 
     private void hurry(Task task) {
-        task.hurried = true;
+        task.hurriedStretches = HURRIED_STRETCHES;
+        advance(task);
+    }
+
+    private void advance(Task task) {
         if (task.claim()) {
             submit(task);
         }
@@ -270,8 +277,9 @@ final class Scheduler {
             wakeLoop.run();
             return true;
         }
-        if (task.hurried) {
-            task.hurried = false;
+        int hurried = task.hurriedStretches;
+        if (hurried > 0) {
+            task.hurriedStretches = hurried - 1;
         }
         carrier.task = task;
         carrier.begin(now);
@@ -300,8 +308,8 @@ final class Scheduler {
         task.listed = true;
         preemptedByThread.put(task.thread, task);
         task.markPreempted();
-        if (task.hurried) {
-            hurry(task);
+        if (task.hurriedStretches > 0) {
+            advance(task);
             return;
         }
         preempted.add(task);

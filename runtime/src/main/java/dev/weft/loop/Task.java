@@ -41,8 +41,8 @@ final class Task implements Executor {
     final Thread thread;
     final Loop.Gate gate;
 
-    /** Its next pre-emption leaves it in the ready queue. */
-    volatile boolean hurried;
+    /** While above 0, pre-emption leaves it in the ready queue. Each stretch takes one off. */
+    volatile int hurriedStretches;
 
     /** In the scheduler's map of pre-empted threads. Belongs to the carrier that has the task. */
     boolean listed;

@@ -64,8 +64,8 @@ final class Site {
     private Set<Strand> stalled = new LinkedHashSet<>();
     private @Nullable String expelled;
 
-    /** Whether this site has raised {@link Attention} for want of a lease. */
-    private boolean lapsed;
+    /** Whether this site has raised {@link Attention} for want of a lease. Polls read it without the lock. */
+    volatile boolean lapsed;
 
     Site(ThreadRuntime runtime, Loop loop, Links links, Membership membership, @Nullable Shards shards) {
         this.runtime = runtime;

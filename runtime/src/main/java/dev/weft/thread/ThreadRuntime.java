@@ -381,7 +381,9 @@ public final class ThreadRuntime implements Threads {
         if (strand != null) {
             Death death = strand.death;
             if (death == null) {
-                if (strand.frame != null || strand.footprint.size() > 0) {
+                // Mostly the flag is up for another thread's slice. Every spinner comes here then, so take no lock.
+                boolean held = strand.site.lapsed || strand.mustKeepOut();
+                if (held && (strand.frame != null || strand.footprint.size() > 0)) {
                     strand.await(() -> true);
                 }
             } else if (death.mustStop(strand, loop.nanoTime())) {

@@ -85,7 +85,8 @@ public final class Operations {
         try (Client client = new Client(cluster)) {
             Lab.print("call within a node", client.ask("local-call"));
             Lab.print("remote call", client.ask("remote-call"));
-            Lab.print("remote call, RMI", Rmi.time());
+            Lab.print("  from an ordinary thread", client.ask("ordinary-call"));
+            Lab.print("  over RMI", Rmi.time());
             Lab.print("re-entry over 3 calls", client.ask("re-entry"));
             Lab.print("remote synchronized block", client.ask("block"));
             Lab.print("saved write", client.ask("write"));

@@ -24,14 +24,15 @@ public final class Orders {
             Object answer = switch (words[0]) {
                 case "hello" -> "hello";
                 case "local-call" -> Calls.local();
-                case "remote-call" -> Calls.remote();
-                case "write" -> Calls.write();
-                case "re-entry" -> Calls.reentry();
-                case "block" -> Calls.block();
+                case "remote-call" -> Weft.start(Calls::remote).join();
+case "ordinary-call" -> Calls.remote();
+                case "write" -> Weft.start(Calls::write).join();
+                case "re-entry" -> Weft.start(Calls::reentry).join();
+                case "block" -> Weft.start(Calls::block).join();
                 case "first-calls" -> Calls.first();
-                case "hand-off" -> Waits.handOff();
+                case "hand-off" -> Weft.start(Waits::handOff).join();
                 case "notify-all" -> Waits.notifyAll(number);
-                case "start-join" -> Waits.startAndJoin();
+                case "start-join" -> Weft.start(Waits::startAndJoin).join();
                 case "first-interrupt" -> Waits.firstInterrupt();
                 case "grow" -> changes.grow(words[2].equals("map"), number);
                 case "change" -> changes.change();

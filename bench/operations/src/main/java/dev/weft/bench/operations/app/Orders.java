@@ -25,7 +25,7 @@ public final class Orders {
                 case "hello" -> "hello";
                 case "local-call" -> Calls.local();
                 case "remote-call" -> Weft.start(Calls::remote).join();
-case "ordinary-call" -> Calls.remote();
+                case "ordinary-call" -> Calls.remote();
                 case "write" -> Weft.start(Calls::write).join();
                 case "re-entry" -> Weft.start(Calls::reentry).join();
                 case "block" -> Weft.start(Calls::block).join();

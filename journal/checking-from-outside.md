@@ -24,6 +24,11 @@ overwrite that had been synced survived it and one that had not was gone. SIGKIL
 
 - It timed an interrupt until the head *looked* at its status. A head that is still on its way, is loading classes, or
   must queue for a monitor to return from `wait`, looks late though its status was set in time: up to 4 s. Heads now have a
-  monitor to themselves and are warmed up first, and an interrupt to a travelling head is timed by the call's return.
-- It wanted every probe over within 5 s of its start, also one that succeeded after waiting out a power cut and then the
-  loss of a machine. Errors are still timed so; for a success the 5 s start again with each new fault.
+  monitor to themselves and are warmed up first.
+
+Two changes made after failed runs went too far, and a review took them back:
+
+- Interrupts to a travelling head were timed by the call's return, or for `Thread.interrupt` not at all, so one that was
+  held up for seconds would have passed. The head now says whether it arrived with its status set. If not, it is timed.
+- A probe that succeeded got 5 s more with each new fault, even one of another client. But a caller that has heard nothing
+  after 5 s is owed an error, whatever comes later. Every probe is timed from its start again.

@@ -83,15 +83,15 @@ final class ThreadRules {
                 Rule.P3,
                 raised.count() <= (sent.repeat() ? 2 : 1),
                 () -> "raised " + raised.count() + " times in " + op);
-        // Until the head has arrived, nobody outside knows which node it is on, and it does not look at its status.
-        // Then
-        // the interrupt is timed by its call's return, which says nothing if that was Thread.interrupt.
+        // Until the head has arrived, nobody outside knows which node it is on, so any fault may excuse a delay.
         boolean arrived = raised.arrivedAt() + timeline.clockError() < sent.sentAt();
-        boolean timed = arrived
+        boolean reachable = arrived
                 ? !timeline.hit(List.of(sent.sender(), raised.head()), sent.sentAt(), raised.raisedAt())
-                : sent.way() != Event.Way.THREAD && !timeline.troubled(op.client(), op.from(), raised.raisedAt());
-        if (raised.count() > 0 && !sent.repeat() && timed) {
-            long raisedAt = arrived ? raised.raisedAt() : Math.min(raised.raisedAt(), sent.returnedAt());
+                : !timeline.troubled(op.client(), op.from(), raised.raisedAt());
+        // A status that was set on the way is timed by the call's return, but Thread.interrupt does not wait for it.
+        boolean onTheWay = raised.raisedAt() == raised.arrivedAt();
+        if (raised.count() > 0 && !sent.repeat() && reachable && !(onTheWay && sent.way() == Event.Way.THREAD)) {
+            long raisedAt = onTheWay ? Math.min(raised.raisedAt(), sent.returnedAt()) : raised.raisedAt();
             verdict.checkTime(
                     Rule.P3,
                     raisedAt - sent.sentAt(),
@@ -102,9 +102,7 @@ final class ThreadRules {
     }
 
     private void probed(Operation op) {
-        long from = awakeSince(op.client(), op.from(), op.to());
-        // An error is due 5 s after the call. A call that succeeds may have waited out one fault and then another.
-        long took = op.failed() ? op.to() - from : timeline.longestWithoutNewFault(from, op.to());
+        long took = op.to() - awakeSince(op.client(), op.from(), op.to());
         if (op.failed() || took > FAILURE_LIMIT) {
             verdict.checkTime(Rule.P6, took, FAILURE_LIMIT, op::toString);
         }

@@ -59,18 +59,6 @@ final class Timeline {
                 .reduce(from, Math::max);
     }
 
-    long longestWithoutNewFault(long from, long to) {
-        long longest = 0;
-        long since = from;
-        for (Fault fault : faults) {
-            if (since < fault.start() && fault.start() < to) {
-                longest = Math.max(longest, fault.start() - since);
-                since = fault.start();
-            }
-        }
-        return Math.max(longest, to - since);
-    }
-
     /** The promise that covers the loss of a write that was told of at this time: that of the next grave fault. */
     Rule coveringLossAfter(long toldAt) {
         return faults.stream()

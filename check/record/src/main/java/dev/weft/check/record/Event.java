@@ -90,7 +90,7 @@ public sealed interface Event {
     record Interrupted(long op, Way way, String sender, long sentAt, long returnedAt, boolean repeat)
             implements OfOperation {}
 
-    /** The target saw its interrupt status set this many times, first on node {@code head}. */
+    /** The target saw its status set this many times, first on {@code head}. The times are equal if it arrived so. */
     record Raised(long op, int count, String head, long arrivedAt, long raisedAt) implements OfOperation {}
 
     /** A lock's holder found an earlier holder's head still running on this node. */

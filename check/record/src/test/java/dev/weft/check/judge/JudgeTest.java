@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each violation is planted in a small record that is otherwise clean. Times here are milliseconds. */
 class JudgeTest {
@@ -96,6 +98,26 @@ class JudgeTest {
         assertBroken(Rule.P3);
     }
 
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void catchesALateInterruptToAHeadThatArrivedWithoutIt(Way way) throws IOException {
+        cancelInFlight(way, 101, 250, 301);
+        assertBroken(Rule.P3);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void acceptsASlowHeadThatArrivesWithItsInterrupt(Way way) throws IOException {
+        cancelInFlight(way, 101, 900, 900);
+        assertBroken();
+    }
+
+    @Test
+    void catchesALateReturnOfAnInterruptThatWasRaisedOnTheWay() throws IOException {
+        cancelInFlight(Way.HANDLE, 301, 900, 900);
+        assertBroken(Rule.P3);
+    }
+
     @Test
     void excusesALateInterruptToAPausedHead() throws IOException {
         fault(50, 1_000, "paused node-1");
@@ -149,11 +171,11 @@ class JudgeTest {
     }
 
     @Test
-    void letsACallWaitOutTwoFaultsInTurn() throws IOException {
+    void catchesALateAnswerHoweverManyFaultsOverlap() throws IOException {
         fault(0, 3_000, "killed node-2");
         fault(3_500, 9_000, "killed node-3");
         op(Kind.PROBE, 100, 6_000, _ -> List.of());
-        assertBroken();
+        assertBroken(Rule.P6);
     }
 
     @Test
@@ -318,6 +340,16 @@ class JudgeTest {
                 op -> List.of(
                         new Event.Interrupted(op, Way.HANDLE, "client-1", at(100), at(100 + after), false),
                         new Event.Raised(op, raises, "node-1", at(10), at(100 + after))));
+    }
+
+    private void cancelInFlight(Way way, long returned, long arrived, long raised) {
+        op(
+                Kind.CANCEL,
+                0,
+                2_000,
+                op -> List.of(
+                        new Event.Interrupted(op, way, "client-1", at(100), at(returned), false),
+                        new Event.Raised(op, 1, "node-1", at(arrived), at(raised))));
     }
 
     private void wrote(long from, long to, int cell, long version, long write) {

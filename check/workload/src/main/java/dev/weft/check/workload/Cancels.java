@@ -65,12 +65,13 @@ final class Cancels {
 
         private Report linger() {
             Moment arrived = Moment.now();
+            boolean onTheWay = Thread.currentThread().isInterrupted();
             boolean raised = switch (posture) {
                 case SLEEP -> raisedWithin(HEAD_LIMIT_MILLIS);
                 case WAIT -> raisedWhileWaiting();
                 case SPIN -> raisedWhileSpinning();
             };
-            Moment raisedAt = Moment.now();
+            Moment raisedAt = onTheWay ? arrived : Moment.now();
             return new Report((raised ? 1 : 0) + furtherRaises(), Weft.nodeName(), arrived, raisedAt);
         }
 

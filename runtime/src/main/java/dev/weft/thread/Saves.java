@@ -71,8 +71,16 @@ final class Saves {
     /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
     void checkpoint(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && (frame.written | frame.reached) != 0 && frame.cell.holder != strand) {
+        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
             saveUnlocked(frame);
+        }
+    }
+
+    /** A call is no release, so a change made only through an earlier read of a field may wait for the return. */
+    void calling(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && (frame.written | frame.reached) != 0) {
+            checkpoint(strand);
         }
     }
 

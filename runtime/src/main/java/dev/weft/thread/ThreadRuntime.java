@@ -221,7 +221,7 @@ public final class ThreadRuntime implements Threads {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         strand.checkAlive();
-        strand.site.saves.checkpoint(strand);
+        strand.site.saves.calling(strand);
         strand.site.operations.calling(strand);
         if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();

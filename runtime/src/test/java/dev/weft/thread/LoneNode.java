@@ -149,6 +149,13 @@ final class LoneNode implements AutoCloseable {
         return outcome;
     }
 
+    /** The counter's value in the log. */
+    byte written() {
+        try (var _ = loop.lock()) {
+            return Objects.requireNonNull(stored)[0];
+        }
+    }
+
     void kill(ThreadId thread) {
         try (var _ = loop.lock()) {
             site.fence.kill(Objects.requireNonNull(site.strands.get(thread)), "by the test");

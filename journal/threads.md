@@ -1,0 +1,38 @@
+# Threads, holds and fencing
+
+## Handles are not interned
+
+`==` on shared objects must agree everywhere. A weak table of handles gives that for nothing in the weaver, but at the
+target rate each node would make over 100,000 weak references a second, all copied by the collector. That was estimated,
+not measured. So `==` is woven, and a small idle object is dropped and loaded again rather than kept.
+
+## The footprint is a stack
+
+Java nests calls and monitors, so a thread's frames and holds are a stack, and what a member remembers is always a prefix
+of it. Three things follow: a return need not carry it, a re-entry is a push with no message, and no member blames an
+eviction that the thread has left. The first version dropped the caller's own entry when a remote block was entered, so
+the block's lock was never freed if that process died. The simulation and a cluster test found it within a minute of each
+other.
+
+## One barrier for every death
+
+A thread can also die with no eviction: an operator kills it, a shard cannot be served, a write that it saw is lost.
+Chasing its parts with an echo of messages needs a case for each member that dies during the chase. Asking the controllers
+to list the thread, and reusing the eviction's barrier, needs none. It costs a cluster-wide round for each batch of such
+deaths.
+
+## The runtime holds a synchronized method's monitor
+
+With only the woven enter and exit, a method's result was copied after the release, when the next holder could already be
+changing it. The runtime takes the monitor around the whole call.
+
+## Moving a shard that is never idle
+
+The log moves in one step, and objects in use stay behind on loan and save through the new primary. Moving waiters with
+their stacks is impossible, and waiting for a quiet moment never ends at `peak`.
+
+## Locks held between calls
+
+A `ReentrantLock` that a method leaves locked is in no footprint. Its node travels with the head as an anchor. An outside
+audit found that an ordinary thread with a dead anchor counted as outside, and went on under a new ID with no error while
+another thread took the lock. It now counts as inside until it has had its error.

@@ -2,10 +2,13 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.link.Links;
 import dev.weft.model.Ref;
 import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,15 +28,11 @@ final class Calls {
 
     private final List<Late> late = new ArrayList<>();
 
-    /** Calls that have arrived and have not begun. */
-    private int backlog;
+    /** Origins that have just been told to hold back. */
+    private final LongOpenHashSet warned = new LongOpenHashSet();
 
     Calls(Site site) {
         this.site = site;
-    }
-
-    boolean isOverloaded() {
-        return backlog > Limits.BACKLOG;
     }
 
     /** Performs the operation wherever the object is. */
@@ -107,7 +106,7 @@ final class Calls {
                 // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
                 strand.footprint.truncate(entered ? call.footprint : size);
                 count(target, -1);
-                dropIncoming(strand);
+                strand.incoming = null;
                 if (entered) {
                     strand.footprint.push(target, route.ref.hash());
                 }
@@ -127,10 +126,7 @@ final class Calls {
         }
         strand.outcall.reply = message.reply();
         strand.arrive(message.baggage());
-        if (strand.overloaded && strand.life != null) {
-            strand.overloaded = false;
-            site.origin.holdBack();
-        }
+
         site.fence.checkAnchors(strand);
     }
 
@@ -149,7 +145,7 @@ final class Calls {
         strand.footprint = call.footprint();
         strand.incoming = call;
         strand.caller = from;
-        backlog++;
+        strand.calledNanos = site.loop.nanoTime();
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
         strand.arrive(call.baggage());
@@ -167,16 +163,17 @@ final class Calls {
             }
         } catch (ThreadFailedError e) {
             try (var _ = site.loop.lock()) {
-                dropIncoming(strand);
+                strand.incoming = null;
                 strand.thread = null;
             }
         }
     }
 
-    private void dropIncoming(Strand strand) {
-        if (strand.incoming != null) {
-            strand.incoming = null;
-            backlog--;
+    /** Overload is met where threads start, so the origin of a call that waited long for its turn hears of it. */
+    private void warnOrigin(long origin) {
+        if (warned.add(origin)) {
+            site.send(origin, Links.Lane.URGENT, new Overloaded());
+            site.loop.schedule(Limits.HOLD_BACK_NANOS / 2, () -> warned.remove(origin));
         }
     }
 
@@ -190,7 +187,12 @@ final class Calls {
         try {
             Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
             strand.await(() -> {
-                dropIncoming(strand);
+                if (strand.incoming != null
+                        && route.sinceNanos + call.delayMillis() * Limits.MILLI - strand.calledNanos
+                                > Limits.LAG_NANOS) {
+                    warnOrigin(strand.id.origin());
+                }
+                strand.incoming = null;
                 return route.find();
             });
             reply = route.isHere()

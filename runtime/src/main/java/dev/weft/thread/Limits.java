@@ -16,7 +16,13 @@ final class Limits {
     /** How long a start waits for room before it is refused. */
     static final long START_WAIT_NANOS = 30_000 * MILLI;
 
-    /** Threads or calls accepted but not yet run. Past this, a member is overloaded and starts wait. */
+    /** A node on which a call waits this long for its turn is overloaded. */
+    static final long LAG_NANOS = 100 * MILLI;
+
+    /** How long an origin starts no threads after it has heard of that. */
+    static final long HOLD_BACK_NANOS = 40 * MILLI;
+
+    /** Threads started but not yet run. Past this, starts wait. */
     static final int BACKLOG = 2_048;
 
     static final long TICK_NANOS = 100 * MILLI;
@@ -35,6 +41,9 @@ final class Limits {
 
     /** A dead thread that has not stopped by now is in library code. */
     static final long STUCK_NANOS = 600 * MILLI;
+
+    /** One that only waits for its turn on a busy member has longer, but must not hold up the barrier for good. */
+    static final long QUEUED_NANOS = 3_000 * MILLI;
 
     private Limits() {}
 }

@@ -35,6 +35,7 @@ sealed interface Message extends Writable {
             case 11 -> new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
             case 12 -> new LoanWritten(in.varint(), in.varint());
             case 13 -> new AskBusy(in.varint());
+            case 14 -> new Overloaded();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -57,6 +58,14 @@ sealed interface Message extends Writable {
             baggage.write(out);
             ref.write(out.u8(op.ordinal()));
             out.bytes(payload);
+        }
+    }
+
+    /** To an origin: calls wait long for their turn here, so start no threads for a moment. */
+    record Overloaded() implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(14);
         }
     }
 

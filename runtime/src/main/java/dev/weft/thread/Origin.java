@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads that begin on this member: admits and starts them, and tells others how they ended. */
 final class Origin {
-    private static final long HOLD_BACK_NANOS = 5 * Limits.MILLI;
 
     private final Site site;
     private final Obituaries obituaries = new Obituaries();
@@ -24,7 +23,7 @@ final class Origin {
     private long lastNumber;
     private int live;
     private int notBegun;
-    private boolean holdingBack;
+    private int holdsBack;
 
     Origin(Site site) {
         this.site = site;
@@ -41,15 +40,13 @@ final class Origin {
 
     /** Overload is met here, where a thread starts, and never in mid-chain. */
     boolean admits() {
-        return !holdingBack && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
+        return holdsBack == 0 && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
     }
 
-    /** A thread came back from a member that is overloaded. */
+    /** A node is overloaded. */
     void holdBack() {
-        if (!holdingBack) {
-            holdingBack = true;
-            site.loop.schedule(HOLD_BACK_NANOS, () -> holdingBack = false);
-        }
+        holdsBack++;
+        site.loop.schedule(Limits.HOLD_BACK_NANOS, () -> holdsBack--);
     }
 
     Life start(@Nullable String name, Callable<?> task, Function<Threads.Outcome, byte[]> outcomeEncoder) {

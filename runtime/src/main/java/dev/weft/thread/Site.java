@@ -17,6 +17,7 @@ import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
 import dev.weft.thread.Message.LoanWrite;
 import dev.weft.thread.Message.LoanWritten;
+import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
@@ -146,6 +147,7 @@ final class Site {
         switch (message) {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
+            case Overloaded _ -> origin.holdBack();
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
             case Interrupt interrupt -> interrupts.receive(interrupt, broadcast);

@@ -63,6 +63,7 @@ final class Strand implements Loop.Gate {
     Message.@Nullable Call incoming;
 
     long caller;
+    long calledNanos;
 
     /** Written by the strand's own thread, under the lock. */
     @Nullable
@@ -115,7 +116,6 @@ final class Strand implements Loop.Gate {
 
     long[] raised = Baggage.NONE;
     long[] anchors = Baggage.NONE;
-    boolean overloaded;
 
     /** How many of its monitors, anywhere, the thread had to queue for. It only steers the scheduler. */
     int contended;
@@ -277,8 +277,7 @@ final class Strand implements Loop.Gate {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        return new Baggage(
-                clearInterrupt(), overloaded || site.calls.isOverloaded(), loading, contended, raised, deps, anchors);
+        return new Baggage(clearInterrupt(), loading, contended, raised, deps, anchors);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
@@ -288,7 +287,7 @@ final class Strand implements Loop.Gate {
         contended = baggage.contended();
         deps = baggage.deps();
         anchors = baggage.anchors();
-        overloaded = baggage.overloaded();
+
         loading = baggage.loading();
         if (baggage.interrupted()) {
             raise();

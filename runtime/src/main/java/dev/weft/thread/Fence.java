@@ -9,7 +9,6 @@ import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,13 +49,11 @@ final class Fence {
 
     private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
-    private final Set<ThreadId> stuckThreads = new HashSet<>();
     private long scannedEpoch = -1;
     private long reportedEpoch = -1;
     private List<View.Stuck> reportedStuck = List.of();
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
-    private long lastCheckNanos;
     private boolean attention;
 
     Fence(Site site) {
@@ -162,11 +159,7 @@ final class Fence {
             }
         }
         stuckMonitors.clear();
-        stuckThreads.clear();
-        for (View.Stuck stuck : view.stuck()) {
-            stuckThreads.add(stuck.thread());
-            stuckMonitors.addAll(stuck.monitors());
-        }
+        view.stuck().forEach(stuck -> stuckMonitors.addAll(stuck.monitors()));
         check();
     }
 
@@ -224,8 +217,7 @@ final class Fence {
             timer.cancel();
         }
         checkIsNear = nanos == CHECK_NANOS;
-        // With thousands dead a check is slow, and must leave them time to unwind.
-        timer = site.loop.schedule(Math.max(nanos, 4 * lastCheckNanos), () -> {
+        timer = site.loop.schedule(nanos, () -> {
             checkIsNear = false;
             check();
         });
@@ -241,8 +233,7 @@ final class Fence {
         for (Strand strand : List.copyOf(dead)) {
             Death death = Objects.requireNonNull(strand.death);
             boolean inside = strand.isInside();
-            boolean queued = strand.isBlocked() || strand.incoming != null;
-            boolean overdue = now - death.atNanos > (queued ? Limits.QUEUED_NANOS : Limits.STUCK_NANOS);
+            boolean overdue = now - death.atNanos > Limits.STUCK_NANOS;
             boolean runs = inside || (strand.life != null && strand.life.runsOn());
             if (strand.life != null && (!runs || now - death.atNanos > Limits.GRACE_NANOS)) {
                 site.origin.failed(strand);
@@ -273,7 +264,6 @@ final class Fence {
                 }
             }
         }
-        lastCheckNanos = Math.min(site.loop.nanoTime() - now, WAITING_CHECK_NANOS);
         setAttention(anyRuns);
         if (mayReport && site.expelled() == null) {
             report(view.fenceEpoch(), stuck);
@@ -283,13 +273,14 @@ final class Fence {
         }
     }
 
-    private boolean isFenced(Strand strand, Death death, View view) {
-        return view.stableEpoch() >= death.epoch && !stuckThreads.contains(strand.id);
+    private static boolean isFenced(Strand strand, Death death, View view) {
+        return view.stableEpoch() >= death.epoch
+                && view.stuck().stream().noneMatch(stuck -> stuck.thread().equals(strand.id));
     }
 
     private void report(long epoch, List<View.Stuck> stuck) {
         if (epoch != reportedEpoch || !stuck.equals(reportedStuck)) {
-            if (!Set.copyOf(reportedStuck).containsAll(stuck)) {
+            if (!reportedStuck.containsAll(stuck)) {
                 LOG.warn("dead threads are stuck in library code, and keep their locks until they are out: {}", stuck);
             }
             reportedEpoch = epoch;

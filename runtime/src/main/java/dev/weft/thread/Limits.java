@@ -42,8 +42,5 @@ final class Limits {
     /** A dead thread that has not stopped by now is in library code. */
     static final long STUCK_NANOS = 600 * MILLI;
 
-    /** One that only waits for its turn on a busy member has longer, but must not hold up the barrier for good. */
-    static final long QUEUED_NANOS = 3_000 * MILLI;
-
     private Limits() {}
 }

@@ -38,6 +38,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <netty.version>4.2.21.Final</netty.version>
+    <tcnative.version>2.0.85.Final</tcnative.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- Off: identity comparison, yielding, byte arrays in messages and ordinals on the wire are routine in a runtime.
          The differential programs do on purpose what it warns of. -->

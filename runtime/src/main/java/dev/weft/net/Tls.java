@@ -10,13 +10,16 @@ import io.netty.handler.ssl.SslProvider;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 
-/** Mutual TLS 1.3 that trusts only the cluster's own authority. */
+/**
+ * Mutual TLS 1.3 that trusts only the cluster's own authority. It is BoringSSL's: a new node shakes hands with every
+ * other, and the JDK's public-key code is too slow for that until it has been compiled.
+ */
 final class Tls {
     private final SslContext dialling;
     private final SslContext listening;
     private final Executor handshakes;
 
-    /** {@code handshakes} does the public-key work, so that hundreds of new connections do not hold up the loop. */
+    /** {@code handshakes} checks the certificates, so that hundreds of new connections do not hold up the loop. */
     Tls(Credentials credentials, Executor handshakes) {
         this.handshakes = handshakes;
         var key = credentials.privateKey();
@@ -34,7 +37,7 @@ final class Tls {
 
     private static SslContext build(SslContextBuilder builder, Credentials credentials) {
         try {
-            return builder.sslProvider(SslProvider.JDK)
+            return builder.sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
                     .trustManager(credentials.authority())
                     .build();

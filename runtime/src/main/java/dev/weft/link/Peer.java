@@ -162,6 +162,9 @@ final class Peer implements Inbox.Sink {
             heard = !waiting;
         } else {
             silence.advance(stepNanos);
+            if (current != null && current.reached && !current.proven) {
+                silence.reached();
+            }
             if (!membership.leased()) {
                 // This member is the likelier one to be cut off. Its callers' patience runs out all the same.
                 silence.putOffComplaint();
@@ -342,6 +345,9 @@ final class Peer implements Inbox.Sink {
         final boolean dialled;
         Network.@Nullable Connection connection;
 
+        /** The peer's host has accepted it. */
+        boolean reached;
+
         /** A frame has arrived on it. */
         boolean proven;
 
@@ -351,6 +357,11 @@ final class Peer implements Inbox.Sink {
 
         Network.Connection connection() {
             return Objects.requireNonNull(connection);
+        }
+
+        @Override
+        public void reached() {
+            reached = true;
         }
 
         @Override

@@ -28,6 +28,13 @@ final class Silence {
     /** A longer gap between ticks is a pause of this process. */
     private static final long LONGEST_STEP_NANOS = 100 * MILLI;
 
+    /**
+     * A host that accepts a connection has a working link, so its process is only slow, as one is that makes hundreds of
+     * handshakes with cold code. If it has stopped altogether, the controllers will notice first.
+     */
+    private static final long REACHED_ALLOWANCE_NANOS = 6_000 * MILLI;
+
+    private long allowance;
     private long nanos;
     private long pausedNanos;
     private boolean probing;
@@ -39,10 +46,15 @@ final class Silence {
 
     void reset() {
         pausedNanos = 0;
+        allowance = 0;
         nanos = 0;
         probing = false;
         lastComplaint = 0;
         connectionNanos = 0;
+    }
+
+    void reached() {
+        allowance = REACHED_ALLOWANCE_NANOS;
     }
 
     void connectionChanged() {
@@ -74,7 +86,7 @@ final class Silence {
     }
 
     boolean wantsNewConnection(boolean proven) {
-        return connectionNanos >= (proven ? REPLACE_AFTER_PROBE_NANOS : REPLACE_UNPROVEN_NANOS);
+        return connectionNanos >= allowance + (proven ? REPLACE_AFTER_PROBE_NANOS : REPLACE_UNPROVEN_NANOS);
     }
 
     void putOffComplaint() {
@@ -82,7 +94,7 @@ final class Silence {
     }
 
     boolean takeComplaint() {
-        if (nanos < Math.max(COMPLAIN_NANOS, lastComplaint + REPEAT_NANOS)) {
+        if (nanos < Math.max(COMPLAIN_NANOS + allowance, lastComplaint + REPEAT_NANOS)) {
             return false;
         }
         lastComplaint = nanos;

@@ -93,7 +93,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
     /** The socket is connected, and the handshake starts. */
     void attach(Channel connected) {
         channel = connected;
-        loop.runProtocol(() -> handshakeLimit = loop.schedule(HANDSHAKE_LIMIT_NANOS, this::handshakeTimedOut));
+        loop.runProtocol(() -> {
+            handshakeLimit = loop.schedule(HANDSHAKE_LIMIT_NANOS, this::handshakeTimedOut);
+            if (receiver != null) {
+                receiver.reached();
+            }
+        });
     }
 
     void established() {

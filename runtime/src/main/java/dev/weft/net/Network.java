@@ -40,6 +40,9 @@ public interface Network {
 
     /** Hears one connection. Never called from inside a call to the network. */
     interface Receiver {
+        /** The other host has accepted a dial, and the handshake starts. Its process may not be running. */
+        default void reached() {}
+
         /** The handshake has succeeded. Only the end that dialled hears this. */
         default void opened() {}
 

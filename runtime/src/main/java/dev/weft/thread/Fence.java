@@ -9,6 +9,7 @@ import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,15 @@ final class Fence {
     private static final long CHECK_NANOS = 2 * Limits.MILLI;
     private static final long WAITING_CHECK_NANOS = 50 * Limits.MILLI;
 
+    /** A check looks at every dead thread. The pause after it grows with them, or thousands would get no time to unwind. */
+    private static final long PAUSE_NANOS_PER_DEAD = 10_000;
+
+    /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
+    private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
+
+    private static final long LONGEST_STUCK_NANOS = 3_000 * Limits.MILLI;
+    private static final int LOGGED_THREADS = 5;
+
     /** Longer than a message of a condemned thread can be in flight between two members that both stay. */
     private static final long REMEMBER_NANOS = 60_000 * Limits.MILLI;
 
@@ -49,6 +59,7 @@ final class Fence {
 
     private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
+    private final Set<ThreadId> stuckThreads = new HashSet<>();
     private long scannedEpoch = -1;
     private long reportedEpoch = -1;
     private List<View.Stuck> reportedStuck = List.of();
@@ -159,8 +170,16 @@ final class Fence {
             }
         }
         stuckMonitors.clear();
-        view.stuck().forEach(stuck -> stuckMonitors.addAll(stuck.monitors()));
-        check();
+        stuckThreads.clear();
+        for (View.Stuck stuck : view.stuck()) {
+            stuckMonitors.addAll(stuck.monitors());
+            stuckThreads.add(stuck.thread());
+        }
+        if (dead.size() * PAUSE_NANOS_PER_DEAD < CHECK_NANOS) {
+            check();
+        } else {
+            checkSoon();
+        }
     }
 
     private long goneFrom(Strand strand) {
@@ -217,7 +236,7 @@ final class Fence {
             timer.cancel();
         }
         checkIsNear = nanos == CHECK_NANOS;
-        timer = site.loop.schedule(nanos, () -> {
+        timer = site.loop.schedule(Math.max(nanos, Math.min(dead.size() * PAUSE_NANOS_PER_DEAD, Limits.TICK_NANOS)), () -> {
             checkIsNear = false;
             check();
         });
@@ -226,6 +245,7 @@ final class Fence {
     private void check() {
         View view = site.view();
         long now = site.loop.nanoTime();
+        long stuckNanos = Math.min(Limits.STUCK_NANOS + dead.size() * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
         boolean mayReport = true;
         boolean anyRuns = false;
         boolean anyUnwinds = false;
@@ -233,7 +253,7 @@ final class Fence {
         for (Strand strand : List.copyOf(dead)) {
             Death death = Objects.requireNonNull(strand.death);
             boolean inside = strand.isInside();
-            boolean overdue = now - death.atNanos > Limits.STUCK_NANOS;
+            boolean overdue = now - death.atNanos > stuckNanos;
             boolean runs = inside || (strand.life != null && strand.life.runsOn());
             if (strand.life != null && (!runs || now - death.atNanos > Limits.GRACE_NANOS)) {
                 site.origin.failed(strand);
@@ -273,15 +293,17 @@ final class Fence {
         }
     }
 
-    private static boolean isFenced(Strand strand, Death death, View view) {
-        return view.stableEpoch() >= death.epoch
-                && view.stuck().stream().noneMatch(stuck -> stuck.thread().equals(strand.id));
+    private boolean isFenced(Strand strand, Death death, View view) {
+        return view.stableEpoch() >= death.epoch && !stuckThreads.contains(strand.id);
     }
 
     private void report(long epoch, List<View.Stuck> stuck) {
         if (epoch != reportedEpoch || !stuck.equals(reportedStuck)) {
-            if (!reportedStuck.containsAll(stuck)) {
-                LOG.warn("dead threads are stuck in library code, and keep their locks until they are out: {}", stuck);
+            if (!new HashSet<>(reportedStuck).containsAll(stuck)) {
+                LOG.warn(
+                        "{} dead threads are stuck in library code, and keep their locks until they are out, such as {}",
+                        stuck.size(),
+                        stuck.stream().limit(LOGGED_THREADS).map(View.Stuck::thread).toList());
             }
             reportedEpoch = epoch;
             reportedStuck = stuck;

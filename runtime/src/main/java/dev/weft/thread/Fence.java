@@ -236,10 +236,11 @@ final class Fence {
             timer.cancel();
         }
         checkIsNear = nanos == CHECK_NANOS;
-        timer = site.loop.schedule(Math.max(nanos, Math.min(dead.size() * PAUSE_NANOS_PER_DEAD, Limits.TICK_NANOS)), () -> {
-            checkIsNear = false;
-            check();
-        });
+        timer = site.loop.schedule(
+                Math.max(nanos, Math.min(dead.size() * PAUSE_NANOS_PER_DEAD, Limits.TICK_NANOS)), () -> {
+                    checkIsNear = false;
+                    check();
+                });
     }
 
     private void check() {
@@ -303,7 +304,10 @@ final class Fence {
                 LOG.warn(
                         "{} dead threads are stuck in library code, and keep their locks until they are out, such as {}",
                         stuck.size(),
-                        stuck.stream().limit(LOGGED_THREADS).map(View.Stuck::thread).toList());
+                        stuck.stream()
+                                .limit(LOGGED_THREADS)
+                                .map(View.Stuck::thread)
+                                .toList());
             }
             reportedEpoch = epoch;
             reportedStuck = stuck;

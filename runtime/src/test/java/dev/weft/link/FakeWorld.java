@@ -21,6 +21,7 @@ final class FakeWorld implements Loop {
 
     /** Frames and connections vanish without a word. A connection that lost a frame stays silent for good. */
     boolean cut;
+    private boolean hostsAccept;
 
     long bytesSent;
 
@@ -62,6 +63,11 @@ final class FakeWorld implements Loop {
         ends.clear();
     }
 
+    /** From now on a dial is accepted by the other host even during a cut, as when only its process is slow. */
+    void letHostsAccept() {
+        hostsAccept = true;
+    }
+
     Network network(int port) {
         return new Network() {
             @Override
@@ -71,6 +77,9 @@ final class FakeWorld implements Loop {
                 near.other = far;
                 far.other = near;
                 near.receiver = receiver;
+                if (hostsAccept) {
+                    execute(receiver::reached);
+                }
                 near.transmit(() -> far.receiver = acceptors.get(address.port()).apply(far));
                 return near;
             }

@@ -96,6 +96,18 @@ class ReliableLinksTest {
     }
 
     @Test
+    void aPeerWhoseHostAcceptsIsComplainedOfOnlyAfterEightSeconds() {
+        world.letHostsAccept();
+        world.cut = true;
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(7_800);
+        assertThat(a.membership.complaints).isEmpty();
+        assertThat(a.links.silenceNanos(2)).isGreaterThan(7_000_000_000L);
+        world.runMillis(400);
+        assertThat(a.membership.complaints).containsExactly(2L);
+    }
+
+    @Test
     void aSilentConnectionIsReplacedBeforeAnyComplaint() {
         a.send(2, Lane.THREADS, 1);
         world.runMillis(500);

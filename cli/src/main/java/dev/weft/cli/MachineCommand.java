@@ -86,6 +86,14 @@ final class MachineCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** Nodes that have less than a core each would lose it to the optimising compiler for minutes after each start. */
+    private List<String> nodeOptions() {
+        String heap = Server.heapOption(nodes);
+        return nodes > Runtime.getRuntime().availableProcessors()
+                ? List.of(heap, "-XX:TieredStopAtLevel=1")
+                : List.of(heap);
+    }
+
     private Map<String, ProcessBuilder> commands(ClusterConfig config) {
         String here = host != null ? host : Hosts.facing(config);
         String machine = name != null ? name : Hosts.defaultMachine(here);
@@ -109,7 +117,7 @@ final class MachineCommand implements Callable<Integer> {
             }
             String node = machine + "-" + (index + 1);
             List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataRoot.resolve(node), app.jars);
-            commands.put(node, weft.command(Role.NODE, List.of(Server.heapOption(nodes)), args));
+            commands.put(node, weft.command(Role.NODE, nodeOptions(), args));
         }
         return commands;
     }

@@ -44,6 +44,9 @@ final class Calls {
             if (route.isHere()) {
                 return site.operations.run(strand, op, route, payload);
             }
+            if (site.causality.beforeLeaving(strand)) {
+                route.waited();
+            }
             Reply reply = callOut(strand, route, payload);
             switch (reply.kind()) {
                 case MOVED -> route.redirect(reply.number());
@@ -204,6 +207,7 @@ final class Calls {
         } finally {
             strand.depth = depth;
         }
+        site.causality.beforeLeaving(strand);
         Reply answer = reply;
         boolean[] stays = {true};
         strand.await(() -> {

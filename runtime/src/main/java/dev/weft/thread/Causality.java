@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.membership.View;
 import dev.weft.model.Stamp;
 import java.util.ArrayDeque;
 
@@ -12,6 +13,10 @@ import java.util.ArrayDeque;
  */
 final class Causality {
     private static final int MAX_DEPS = 96;
+
+    /** Whoever is handed a dependency must ask its primary. With more nodes than this, few questions share a message. */
+    private static final int MOST_NODES_FOR_TRAVEL = 32;
+
     private static final long SWEEP_NANOS = 10 * Limits.MILLI;
     private static final long SLOW_NANOS = 50 * Limits.MILLI;
 
@@ -23,8 +28,29 @@ final class Causality {
     /** Cells that have seen unsaved records. Each counts as a use, since only the cell knows of them. */
     private final ArrayDeque<Tracked> tracked = new ArrayDeque<>();
 
+    private volatile boolean depsStayHome;
+
     Causality(Site site) {
         this.site = site;
+    }
+
+    void viewChanged(View view) {
+        depsStayHome = view.members().stream().filter(View.Member::isNode).count() > MOST_NODES_FOR_TRAVEL;
+    }
+
+    /**
+     * In a large cluster, a head waits for what it has seen before it goes to another member. It has let go of its lock
+     * already, and takes on nothing new meanwhile. Returns whether it may have waited.
+     */
+    boolean beforeLeaving(Strand strand) {
+        if (!depsStayHome || strand.deps.isEmpty()) {
+            return false;
+        }
+        strand.block(() -> {
+            strand.checkAlive();
+            return settle(strand);
+        });
+        return true;
     }
 
     /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */

@@ -44,6 +44,11 @@ final class Route {
         delayed = true;
     }
 
+    /** The thread has waited since it found the owner. If that took long, it comes off the call's patience. */
+    void waited() {
+        delayed |= site.loop.nanoTime() - sinceNanos > Limits.TICK_NANOS;
+    }
+
     /** A step: done once there is an owner. Fails the thread if there is none for too long. */
     boolean find() {
         owner = locate();

@@ -80,6 +80,7 @@ final class Site {
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
+        causality.viewChanged(view());
         loop.schedule(Limits.TICK_NANOS, this::tick);
         fence.viewChanged(view());
     }
@@ -185,6 +186,7 @@ final class Site {
 
     void viewChanged(View before, View now) {
         ledger.viewChanged();
+        causality.viewChanged(now);
         cells.viewChanged(before.shards(), now.shards());
         fence.viewChanged(now);
         loans.viewChanged();

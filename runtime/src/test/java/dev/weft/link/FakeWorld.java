@@ -21,6 +21,7 @@ final class FakeWorld implements Loop {
 
     /** Frames and connections vanish without a word. A connection that lost a frame stays silent for good. */
     boolean cut;
+
     private boolean hostsAccept;
 
     long bytesSent;

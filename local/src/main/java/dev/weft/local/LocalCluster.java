@@ -249,7 +249,8 @@ public final class LocalCluster implements AutoCloseable {
                     LocalProcess slow = starting.getFirst().process();
                     throw new UserError(slow.name() + " did not start in time; see " + slow.log());
                 }
-                progress.report("starting processes: " + (launches.size() - starting.size()) + " of " + wanted.size() + " are up");
+                progress.report("starting processes: " + (launches.size() - starting.size()) + " of " + wanted.size()
+                        + " are up");
             }
             if (untilReady) {
                 awaitReady(START_LIMIT, launches);

@@ -66,7 +66,7 @@ final class LoneNode implements AutoCloseable {
             case "shards" -> map;
             case "member" -> fake(View.Member.class, (_, _) -> "a member");
             case "condemned" -> Map.copyOf(condemned);
-            case "stuck" -> List.of();
+            case "stuck", "members" -> List.of();
             default -> epoch;
         });
         List<Membership.Listener> listeners = new ArrayList<>();

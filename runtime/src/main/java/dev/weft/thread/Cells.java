@@ -136,7 +136,9 @@ final class Cells {
         for (Cell cell : List.copyOf(table.values())) {
             if (before.generation(cell.shard) != now.generation(cell.shard)) {
                 table.remove(cell.ref); // the barrier keeps newcomers out
-                discard(cell, "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off");
+                String reason = "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off";
+                cell.occupants().forEach(strand -> site.fence.killBeforeFailover(strand, reason));
+                discard(cell, reason);
             }
         }
     }

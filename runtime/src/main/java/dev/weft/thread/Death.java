@@ -17,6 +17,14 @@ final class Death {
     /** The thread is fenced once this epoch is stable. 0 until a view shows the death. */
     long epoch;
 
+    /** The fence epoch when it died. A condemnation is asked for only once that is stable. */
+    long after;
+
+    boolean requested;
+
+    /** The barrier under way lets another node serve an object that the thread was in, so it must cover this death. */
+    boolean holdsUpBarrier;
+
     /** Members that were told, and have not answered. */
     final LongArrayList unconfirmed = new LongArrayList();
 

@@ -32,8 +32,9 @@ import org.slf4j.LoggerFactory;
  *                   the epoch is stable and no member reports the thread stuck. {@link Rollbacks} clears up after it.
  * </pre>
  *
- * <p>A member reports an epoch only when each of its dead threads is listed, has stopped here, and has stopped on every
- * unevicted member that it told.
+ * <p>A member reports an epoch only when each of its listed threads has stopped here, and on every unevicted member that
+ * it told. A death that no view shows waits for the next barrier. Otherwise calls that fail because a shard is not served
+ * would keep starting the very barrier afresh that the shard waits for.
  */
 final class Fence {
     private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -76,6 +77,20 @@ final class Fence {
         die(strand, reason, false);
     }
 
+    /** As {@link #kill}, for a thread in a shard whose generation has risen. */
+    void killBeforeFailover(Strand strand, String reason) {
+        Death death = die(strand, reason, false);
+        death.holdsUpBarrier = true;
+        request(strand, death);
+    }
+
+    private void request(Strand strand, Death death) {
+        if (death.epoch == 0 && !death.requested && site.expelled() == null) {
+            death.requested = true;
+            site.membership.condemn(strand.id, death.reason);
+        }
+    }
+
     private Death die(Strand strand, String reason, boolean listed) {
         Death death = strand.death;
         if (death == null) {
@@ -84,9 +99,7 @@ final class Fence {
             LOG.debug("thread {} failed: {}", strand.id, reason);
             dead.add(strand);
             tellOthers(strand, death, listed);
-            if (!listed && site.expelled() == null) {
-                site.membership.condemn(strand.id, reason);
-            }
+            death.after = site.view().fenceEpoch();
             site.interrupts.arrived(strand);
             strand.wake();
             kick(strand, death);
@@ -273,6 +286,12 @@ final class Fence {
             }
             death.unconfirmed.removeIf((long member) -> site.isGone(member));
             death.stuckAt.removeIf((long member) -> site.isGone(member));
+            if (view.stableEpoch() >= death.after) {
+                request(strand, death);
+            }
+            if (death.epoch == 0 && !death.holdsUpBarrier && site.expelled() == null) {
+                continue;
+            }
             boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
             mayReport &= accounted;
             if (inside || !death.stuckAt.isEmpty()) {

@@ -45,6 +45,9 @@ final class Loans {
     private final Site site;
     private final Map<Ref, Loan> lent = new HashMap<>();
     private final Map<Long, Request> requests = new LinkedHashMap<>();
+    /** Evicted borrowers, with the fence epoch that covers each. */
+    private final Map<Long, Long> goneAt = new HashMap<>();
+
     private long lastRequest;
 
     Loans(Site site) {
@@ -156,9 +159,15 @@ final class Loans {
 
     void viewChanged() {
         View view = site.view();
-        boolean stable = view.stableEpoch() == view.fenceEpoch();
+        for (Loan loan : lent.values()) {
+            if (site.isGone(loan.borrower)) {
+                goneAt.putIfAbsent(loan.borrower, view.fenceEpoch());
+            }
+        }
         lent.values()
-                .removeIf(loan -> loan.generation != generation(loan.shard) || (stable && site.isGone(loan.borrower)));
+                .removeIf(loan -> loan.generation != generation(loan.shard)
+                        || view.stableEpoch() >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE));
+        goneAt.values().removeIf(epoch -> view.stableEpoch() >= epoch);
         requests.values().removeIf(request -> request.generation != generation(request.cell.shard));
         for (Request request : requests.values()) {
             if (site.isGone(request.sentTo)) {

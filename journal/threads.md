@@ -21,6 +21,15 @@ Chasing its parts with an echo of messages needs a case for each member that die
 to list the thread, and reusing the eviction's barrier, needs none. It costs a cluster-wide round for each batch of such
 deaths.
 
+That fed on itself once. A failover took over 3 s on cold nodes, so calls to its shards began to fail, each asking for a new
+fence and holding up its member's report. The barrier that the shards waited for did not finish for 26 s. The simulation
+never showed it; `weft check` at 2,000 plans/s did. A death that no view shows now waits for the next barrier.
+
+## Overload is measured in time
+
+Starts were first held back when a node had 2,048 calls waiting, and the news travelled on returns. A cold node needs
+seconds for that many, and returns nothing meanwhile. A node now tells the origin at once when a call has waited 100 ms.
+
 ## The runtime holds a synchronized method's monitor
 
 With only the woven enter and exit, a method's result was copied after the release, when the next holder could already be

@@ -25,6 +25,16 @@ class RootFaultsUnderLoadTest {
     }
 
     @Test
+    void resetsAndPacketLoss() throws InterruptedException {
+        UnderLoad.survives("reset,loss", 8, "--root");
+    }
+
+    @Test
+    void powerCutsThatDropUnsyncedData() throws InterruptedException {
+        UnderLoad.survives("power-cut,machine", 8, "--root");
+    }
+
+    @Test
     void fullAndStalledDisks() throws InterruptedException {
         UnderLoad.survives("full-disk,stalled-disk", 6, "--root");
     }

@@ -1,0 +1,17 @@
+package dev.weft.tests;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Half an hour of every fault at a real load. It needs about eight cores to itself. */
+@Tag("long")
+@Tag("root")
+@Isolated
+class SoakTest {
+    @Test
+    void twoHundredFaultsInThirtyMinutes() throws InterruptedException {
+        System.out.println(
+                UnderLoad.check("soak", "--root --nodes 8 --rate 2000 --live 5000 --seconds 1800 --min-faults 200"));
+    }
+}

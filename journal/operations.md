@@ -60,3 +60,10 @@ replacements for them, and was not tried.
 The kernel's `write_bytes` showed 196,608 bytes for every small change, which looked like a fault in the log. That is
 exactly 64 KB on each of three nodes, while their `write` calls pass about 400 bytes in all: it counts dirtied page
 cache. The benchmark reports the second, and uses the first only to check that reads write nothing.
+
+## Not explained
+
+With the machine's load near 100, the node on 4 or 16 cores did fewer calls than the node on one, in each of three runs.
+Two guesses, neither tested: a carrier that is overdue and off its core keeps every poll on the slow path, or the
+spinners starve the one optimising compiler thread. At such loads a lone remote call also settled at 2.3 ms, which
+would fit both ends pacing their batches by 1 ms.

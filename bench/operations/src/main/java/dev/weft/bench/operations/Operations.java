@@ -46,7 +46,7 @@ public final class Operations {
         List<String> names = List.of(args);
         if (!all.keySet().containsAll(names)) {
             System.out.println("Usage: bench-operations [NAME...]\nNames: " + String.join(" ", all.keySet())
-                    + "\nWith no name, it runs all but " + LARGE_RESTART + ", which needs 30 GB of memory and disk.");
+                    + "\nWith no name, it runs all but " + LARGE_RESTART + ", which needs tens of GB.");
             System.exit(names.contains("--help") ? 0 : 2);
         }
         try {

@@ -24,6 +24,9 @@ public final class Main implements Callable<Integer> {
             description = "the first seed (default: 0)")
     private long from;
 
+    @Option(names = "--fail-fast", description = "stop at the first violation")
+    private boolean failFast;
+
     @Option(names = "--trace", description = "print all that happens, for one seed")
     private boolean trace;
 
@@ -63,7 +66,7 @@ public final class Main implements Callable<Integer> {
         if (trace) {
             add(Simulation.run(from, nodes, out::println));
         } else {
-            Sweep.run(from, seeds, nodes, this::add);
+            Sweep.run(from, seeds, nodes, failFast, this::add);
         }
         out.println(summary());
         out.flush();

@@ -9,12 +9,16 @@ import java.util.function.Consumer;
 final class Sweep {
     private Sweep() {}
 
-    /** The listener hears one result at a time, in any order. */
-    static void run(long from, long count, int nodes, Consumer<Result> listener) throws InterruptedException {
+    /** The listener hears one result at a time, in any order. With {@code failFast}, no seed starts after a violation. */
+    static void run(long from, long count, int nodes, boolean failFast, Consumer<Result> listener)
+            throws InterruptedException {
         AtomicLong next = new AtomicLong(from);
         Runnable work = () -> {
             for (long seed = next.getAndIncrement(); seed - from < count; seed = next.getAndIncrement()) {
                 Result result = runOne(seed, nodes);
+                if (failFast && result.violation() != null) {
+                    next.set(from + count);
+                }
                 synchronized (next) {
                     listener.accept(result);
                 }

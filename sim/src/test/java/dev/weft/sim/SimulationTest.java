@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     private static List<Result> sweep(int seeds, int nodes) throws InterruptedException {
         List<Result> results = new ArrayList<>();
-        Sweep.run(0, seeds, nodes, results::add);
+        Sweep.run(0, seeds, nodes, false, results::add);
         results.sort(Comparator.comparingLong(Result::seed));
         return results;
     }

@@ -216,6 +216,7 @@ public final class Hooks {
     public static @Nullable Object enter(@Nullable Object lock) {
         Identity identity = Identity.of(lock);
         if (identity == null) {
+            locking();
             return lock;
         }
         Hold hold = new Hold(ObjectSpace.current().threads, identity.ref);
@@ -248,6 +249,10 @@ public final class Hooks {
                     + " was locked by code that no Java compiler wrote, which Weft cannot follow. Lock it in"
                     + " a synchronized method, or from Java.");
         }
+    }
+
+    static void locking() {
+        tell(Threads::locking);
     }
 
     public static void checkpoint() {

@@ -87,6 +87,7 @@ public final class Substitutes {
     // Locks, which belong to a Java thread and are not saved as held
 
     public static void lock(Lock lock) {
+        Hooks.locking();
         if (ObjectSpace.frame() != null && lock.getClass().getClassLoader() == null) {
             lockUnlessDead(lock);
         } else {
@@ -113,17 +114,20 @@ public final class Substitutes {
     }
 
     public static void lockInterruptibly(Lock lock) throws InterruptedException {
+        Hooks.locking();
         lock.lockInterruptibly();
         count(lock, 1);
     }
 
     public static boolean tryLock(Lock lock) {
+        Hooks.locking();
         boolean locked = lock.tryLock();
         count(lock, locked ? 1 : 0);
         return locked;
     }
 
     public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
+        Hooks.locking();
         boolean locked = lock.tryLock(time, unit);
         count(lock, locked ? 1 : 0);
         return locked;

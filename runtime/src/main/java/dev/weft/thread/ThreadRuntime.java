@@ -166,10 +166,7 @@ public final class ThreadRuntime implements Threads {
     Strand strand() {
         Strand strand = strands.get();
         if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
-            if (++strand.steps > STEPS_BEFORE_PROBE) {
-                Stacks.probe();
-            }
-            count(strand, 1);
+            step(strand);
             return strand;
         }
         long askedNanos = loop.nanoTime();
@@ -177,6 +174,13 @@ public final class ThreadRuntime implements Threads {
         attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
         strands.set(attached);
         return attached;
+    }
+
+    private static void step(Strand strand) {
+        if (++strand.steps > STEPS_BEFORE_PROBE) {
+            Stacks.probe();
+        }
+        count(strand, 1);
     }
 
     private static void count(Strand strand, int steps) {
@@ -347,6 +351,14 @@ public final class ThreadRuntime implements Threads {
             throw new IllegalMonitorStateException("current thread is not owner");
         }
         return strand;
+    }
+
+    @Override
+    public void locking() {
+        Frame frame = frame();
+        if (frame != null) {
+            step(frame.strand);
+        }
     }
 
     @Override

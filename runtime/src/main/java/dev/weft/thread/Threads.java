@@ -41,6 +41,12 @@ public interface Threads {
 
     long fencingToken(Ref ref);
 
+    /**
+     * Comes before a lock that is not a shared object's is taken. Throws {@link StackOverflowError} unless there is
+     * stack left for its {@link #checkpoint} and {@link #pin}, which must not be broken off.
+     */
+    void locking();
+
     /** Saves the innermost frame's writes now, as its return would: for the release of a lock that is not a monitor. */
     void checkpoint();
 

@@ -179,6 +179,9 @@ public final class ForgetfulThreads implements Threads {
     public void pin(int change) {}
 
     @Override
+    public void locking() {}
+
+    @Override
     public void poll() {
         POLLS.incrementAndGet();
         pollInHandler();

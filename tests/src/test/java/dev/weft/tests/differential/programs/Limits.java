@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 
 /** Sizes and depths within the stated limits, and past them. */
@@ -69,6 +70,7 @@ public final class Limits {
     static class Hop {
         private int visits;
         private final Object lock = new Object();
+        private final ReentrantLock jdkLock = new ReentrantLock();
 
         synchronized int go(Hop next, Hop after, int left) {
             visits++;
@@ -83,6 +85,19 @@ public final class Limits {
             synchronized (lock) {
                 return other.downUnderPrivateLocks(this) + 1;
             }
+        }
+
+        int downUnderJdkLock() {
+            jdkLock.lock();
+            try {
+                return downUnderJdkLock() + 1;
+            } finally {
+                jdkLock.unlock();
+            }
+        }
+
+        boolean jdkLockIsFree() {
+            return !jdkLock.isLocked();
         }
 
         /** Parks at every level, so that its frames go to the heap. */
@@ -141,11 +156,22 @@ public final class Limits {
     }
 
     public static Object aCallFromDeepInOneObject(Run run) {
-        return run.get(Hop.class).downThenCall(1_000, run.get(Hop.class, 1));
+        return run.get(Hop.class).downThenCall(2_000, run.get(Hop.class, 1));
     }
 
     public static Object endlessRecursionUnderPrivateLocks(Run run) throws Exception {
         return overflow(run, () -> run.get(Hop.class).downUnderPrivateLocks(run.get(Hop.class, 1)));
+    }
+
+    /** The JDK's own lock may stay held after an overflow inside it, so only a cluster can be asked whether it is free. */
+    public static Object endlessRecursionUnderAJdkLock(Run run) throws Exception {
+        List<String> outcomes = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            Hop hop = run.fresh(Hop.class, i);
+            outcomes.add(
+                    overflow(run, hop::downUnderJdkLock) + (Weft.nodeName().equals("single") || hop.jdkLockIsFree()));
+        }
+        return outcomes;
     }
 
     private static int downInBlocks(Hop one, Hop other) {

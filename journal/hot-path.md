@@ -42,7 +42,7 @@ Four clusters side by side, 400,000 to 500,000 objects, 50 to 60 s of warm-up, b
 
 Little inlining ends the compiling sooner, but with it (and batches of 0.3 ms) `plan` saturated at 22,000 instead of 37,000,
 so it was not kept. Pacing batches when cores are short showed no gain in these runs, which never got past compiling; its
-worth is unproven.
+worth is unproven. On a busy machine it slowed a lone caller to 2.3 ms a call, so a batch of one thread is no longer paced.
 
 Wrong guess: that a hop would cost about 5 µs outside the kernel. It costs about 20, and a node's one carrier tops out near 33,000 hops a
 second. Not tried: smaller parked stacks, and a cache of compiled code.

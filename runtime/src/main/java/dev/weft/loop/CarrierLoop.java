@@ -242,10 +242,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             holdUpNanos = batchStart;
         }
         long gap = pacer.gapNanos(batchStart, scheduler.leaderOs());
+        boolean lone = scheduler.takeStretches() < 2; // one caller who waits for each answer has nothing to merge
         if (gap == 0) {
             return batchStart - holdUpNanos < STAY_AWAKE_NANOS ? 0 : sleepNanos;
         }
-        if (batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
+        if (lone || batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
             return sleepNanos;
         }
         long left = batchStart + gap - nanoTime();

@@ -68,6 +68,8 @@ final class Scheduler {
     /** The leader's own. */
     private int urgentInARow;
 
+    private int stretches;
+
     private volatile boolean leaderParked;
     private volatile long batchDeadline;
 
@@ -110,6 +112,13 @@ final class Scheduler {
         boolean saw = sawHoldUp;
         sawHoldUp = false;
         return saw;
+    }
+
+    /** How many threads the leader has taken up since the last call. */
+    int takeStretches() {
+        int taken = stretches;
+        stretches = 0;
+        return taken;
     }
 
     OsThread leaderOs() {
@@ -267,6 +276,7 @@ final class Scheduler {
         if (isComputeBound() && !ready.isEmpty()) {
             pool.recruitHelper();
         }
+        stretches += task == null ? 0 : 1;
         return task;
     }
 

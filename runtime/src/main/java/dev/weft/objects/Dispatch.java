@@ -58,6 +58,14 @@ final class Dispatch {
         return visit.entered ? visit.result : method.invokeWithArguments(arguments);
     }
 
+    /** Saves what may have changed in these fields outside any frame, unless the body has been dropped. */
+    void save(Identity target, long fields) {
+        visit(target, frame -> {
+            frame.alias(fields);
+            return null;
+        });
+    }
+
     /** The innermost frame, if the target is a handle to that frame's own object. */
     private @Nullable Frame ownFrame(Identity target) {
         Frame frame = threads.frame();

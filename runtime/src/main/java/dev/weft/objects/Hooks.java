@@ -196,6 +196,16 @@ public final class Hooks {
         call(target, key, new @Nullable Object[] {value});
     }
 
+    /** Before a value is stored so that, if it is the one in {@code source}, both the field and the static have it. */
+    public static void sharingWithStatic(
+            @Nullable Object value, @Nullable Object source, Object self, String field, String global) {
+        if (value == source && Identity.of(self) != null && Immutables.isGrowable(value)) {
+            refuse(field + " and the static " + global + " would hold the same collection, and changes made through"
+                    + " the static would not be saved. Store a copy, such as new ArrayList<>(list), or keep the"
+                    + " collection in a shared object of its own.");
+        }
+    }
+
     /** Before a Field, VarHandle, MethodHandle or field updater is applied to the target. */
     public static void reflecting(Object accessor, @Nullable Object target) {
         Identity identity = Identity.of(target);
@@ -267,6 +277,11 @@ public final class Hooks {
         if (frame != null) {
             Identity.require(frame.body()).spawned = true;
         }
+    }
+
+    /** Returns what to give to another thread in place of the task. An application's own executor may look into it. */
+    public static @Nullable Object task(@Nullable Object runner, @Nullable Object task) {
+        return runner == null || runner.getClass().getClassLoader() == null ? Tasks.watch(task) : task;
     }
 
     public static void poll() {

@@ -33,6 +33,8 @@ public final class Identity {
 
     private int lookups;
 
+    private @Nullable Tasks tasks;
+
     /** Holds of ReentrantLocks that were taken in this body's frames. Changed under this object's monitor. */
     private volatile int locks;
 
@@ -75,6 +77,13 @@ public final class Identity {
 
     boolean mayBeLive() {
         return body != null && !dropped;
+    }
+
+    synchronized Tasks tasks() {
+        if (tasks == null) {
+            tasks = new Tasks(this);
+        }
+        return tasks;
     }
 
     synchronized void countLocks(int change) {

@@ -81,7 +81,15 @@ public final class Immutables {
         return true;
     }
 
-    private static boolean isAtom(Object value) {
+    /** Whether this is one of the JDK's collections or maps, and neither read-only nor of a fixed size. */
+    static boolean isGrowable(@Nullable Object value) {
+        return value != null
+                && isJdkCollection(value)
+                && !isFixed(value)
+                && !value.getClass().getName().equals("java.util.Arrays$ArrayList");
+    }
+
+    static boolean isAtom(Object value) {
         return isJdkValue(value.getClass().getName())
                 || Identity.of(value) != null
                 || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isInstance(value));

@@ -27,6 +27,11 @@ public final class Frame {
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 
+    /** The fields into which tasks that this call gave to other threads may lead. */
+    private long lent;
+
+    private volatile boolean takenBack;
+
     /** The call has waited for all that it and its object had seen. */
     boolean exposed;
 
@@ -73,6 +78,30 @@ public final class Frame {
         body = constructed;
         if (cell != null) {
             cell.body = constructed;
+        }
+    }
+
+    /** The call gives a task to another thread. Returns the fields that the task may lead into. */
+    public long lend() {
+        lent |= touched();
+        return lent;
+    }
+
+    /** Whether it is too late for the call's own last save to cover what its tasks write. For any thread. */
+    public boolean hasTakenBack() {
+        return takenBack;
+    }
+
+    /** Has the return save these fields, but for those in which another thread has unreleased writes. */
+    public void alias(long fields) {
+        aliased |= fields;
+    }
+
+    /** Before the call's last save. */
+    void takeBack() {
+        if (lent != 0) {
+            alias(lent);
+            takenBack = true;
         }
     }
 

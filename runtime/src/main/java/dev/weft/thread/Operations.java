@@ -197,6 +197,7 @@ final class Operations {
                 throw new Thrown(e);
             }
             frame.bind(body);
+            frame.takeBack();
             site.saves.create(strand, cell);
             return body;
         } finally {

@@ -32,7 +32,6 @@ final class Saves {
         strand.checkAlive();
         if (cell.touchedBy(strand) != 0 && cell.history != null && !cell.loading) {
             save(strand, cell, body -> site.app.save(body));
-            cell.heldTouched = 0;
             for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
                 if (frame.cell == cell) {
                     frame.markSaved();
@@ -63,6 +62,7 @@ final class Saves {
     }
 
     void returning(Frame frame) {
+        frame.takeBack();
         if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
             saveUnlocked(frame);
         }
@@ -162,6 +162,9 @@ final class Saves {
             cell.frozenBy = null;
             if (!Arrays.equals(state, cell.state())) {
                 write(strand, cell, state);
+            }
+            if (cell.holder == strand) {
+                cell.heldTouched = 0; // before the next saver looks, or it would leave these fields to this release
             }
         } finally {
             try (var _ = site.loop.lock()) {

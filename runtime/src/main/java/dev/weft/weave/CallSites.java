@@ -8,6 +8,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 
 /** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
 final class CallSites {
@@ -33,6 +35,9 @@ final class CallSites {
             java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
             dev/weft/Weft""");
 
+    private static final Set<ClassDesc> TASKS =
+            Set.of(Names.desc(Runnable.class), Names.desc(Callable.class), Names.desc(Supplier.class));
+
     private CallSites() {}
 
     /** Whether a call of this method is changed, so that a method reference to it must be too. */
@@ -54,6 +59,9 @@ final class CallSites {
         }
         if (spawns(site.owner.hierarchy, owner, name)) {
             site.hook("spawning");
+        }
+        if (takesTask(site.owner.hierarchy, owner, name)) {
+            watchTask(site, call);
         }
         if (awaitsCondition(owner, name)) {
             site.hook("checkpoint");
@@ -97,6 +105,41 @@ final class CallSites {
     private static boolean spawns(Hierarchy hierarchy, String owner, String name) {
         return (SPAWNING.contains(name) || name.endsWith("Async"))
                 && SPAWNERS.stream().anyMatch(type -> hierarchy.isSubtype(owner, type));
+    }
+
+    private static boolean takesTask(Hierarchy hierarchy, String owner, String name) {
+        return spawns(hierarchy, owner, name)
+                ? !hierarchy.isWoven(owner)
+                : owner.startsWith("java/lang/Thread") && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted"));
+    }
+
+    /** Passes the call's task, if it has one, through the hook. */
+    private static void watchTask(MethodWeaver site, InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        if (type.parameterList().stream().noneMatch(TASKS::contains)) {
+            return;
+        }
+        int[] slots = new int[type.parameterCount()];
+        for (int i = slots.length - 1; i >= 0; i--) {
+            TypeKind kind = TypeKind.from(type.parameterType(i));
+            slots[i] = site.newLocal(kind);
+            site.code.storeLocal(kind, slots[i]);
+        }
+        for (int i = 0; i < slots.length; i++) {
+            if (TASKS.contains(type.parameterType(i))) {
+                if (call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR)) {
+                    site.code.aconst_null();
+                } else {
+                    site.code.dup();
+                }
+                site.code.aload(slots[i]);
+                site.hook("task");
+                site.code.checkcast(type.parameterType(i)).astore(slots[i]);
+            }
+        }
+        for (int i = 0; i < slots.length; i++) {
+            site.code.loadLocal(TypeKind.from(type.parameterType(i)), slots[i]);
+        }
     }
 
     private static boolean awaitsCondition(String owner, String name) {

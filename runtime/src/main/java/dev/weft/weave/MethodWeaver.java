@@ -109,6 +109,7 @@ final class MethodWeaver {
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
+        StaticLeaks leaks = new StaticLeaks(this);
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
@@ -123,6 +124,7 @@ final class MethodWeaver {
             if (polls.get(i)) {
                 hook("poll");
             }
+            leaks.check(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }

@@ -44,3 +44,21 @@ missed or nearly so (2 of 1,000, and 0 of 3,000). A record is lost only if it re
 disks, and then kill, gave the figures above.
 
 The last row is a gap. That path was reached 10 times in 2,000 seeds, and no check fired; a later notification can make up for the lost one.
+
+## Making that repeatable
+
+`bin/test-mutants` keeps seven such changes as patches. A timing violation does not count as a catch here, since the
+machine was overloaded.
+
+| mutant | simulation: first seed | `weft check --root`, 4 nodes, runs of one or two minutes |
+| --- | --- | --- |
+| `no-barrier` | 0, P1 | P7, under kills and pauses |
+| `no-barrier-reports` | 34, P7 | not tried |
+| `no-duplicate-check` | 0, P3 | P3, under short pauses |
+| `no-second-copy` | 25, P10 | P5 and TOLD under splits and power cuts; missed with 2 lost machines |
+| `no-wait-for-saves` | 18, P5 | P9 and TOLD under splits and power cuts; missed with 5 power cuts and lost machines |
+| `no-old-disk-rule` | 36, P10 | **missed** in its one run, with old, empty and stalled disks |
+| `no-undo` | 125, P5 | **missed** in both runs |
+
+Both catches of lost writes used `--rate 600 --hot 0.3 --faults split,power-cut --victims leader --seed 1`, which the unchanged
+product passed. For the last two rules the evidence is the simulation's alone.

@@ -30,18 +30,12 @@ One run each, 12 cores, 5 s windows, 2,000,000 objects, the two commits in turn 
 The second commit also has a change to the store's pages and the heap's flags, so the CPU columns are not the save design's
 alone.
 
-On nine 2-core virtual machines with TLS and a round trip of about 3 ms: 100,000 objects, 6 s windows, one run each. "Held" is
-the same code with each release waiting for its save. The two ran at once on two sets of like machines.
+On nine real machines (`docs/scale.md`) the overlapped design held `hot` at 500 plans/s, and the other held no rate that was
+tried. A first round there put the price at 14 to 22% more CPU. With the two sets of machines swapped it was between 15% less
+and 6% more, so that round had mostly measured the machines.
 
-| load | held: p50, p99 ms | CPU-s, kB sent per 1,000 plans | overlapped: p50, p99 ms | CPU-s, kB sent per 1,000 plans |
-| --- | --- | --- | --- | --- |
-| `plan` 2,000 | 45, 129 | 2.08, 5,900 | 39, 120 | 2.37, 6,200 |
-| `hot` 500 | 28, 2,429 | 5.1, 7,100 | 19, 46 | 6.2, 9,200 |
-| `peak` 1,000 | 46, 99 | 4.1, 9,200 | 36, 79 | 5.0, 9,700 |
-
-Offered more than they could hold, they finished 3,391 against 3,849 plans/s on `plan`, 739 against 1,213 on `hot`, and 2,314
-against 3,806 on `peak`. So overlapping wins there too, but for 14 to 22% more CPU. After a kill the slowest error took
-4.3 s against 6.8 s; the time back to full rate was not measured cleanly.
+Past 32 nodes the questions about dependencies were most of the traffic (387 packets a plan on 100 nodes, 143 without), so there
+a thread waits for its saves before it leaves a node, and only the early hand-over remains.
 
 ## What made it small
 

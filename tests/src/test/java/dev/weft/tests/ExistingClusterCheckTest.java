@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** {@code weft check} as on real machines: several parts load one cluster, and somebody else injects the faults. */
+@Isolated("ten cold JVMs need the machine to keep the time limits")
 class ExistingClusterCheckTest {
     @TempDir
     Path records;

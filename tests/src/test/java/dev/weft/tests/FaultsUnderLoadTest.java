@@ -2,11 +2,10 @@ package dev.weft.tests;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** The faults that need no root, under the check's workload. */
-@Execution(ExecutionMode.CONCURRENT)
+@Isolated("ten cold JVMs need the machine to keep the time limits")
 class FaultsUnderLoadTest {
     @Test
     void killsAndRestarts() throws InterruptedException {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Runs {@code weft check}. The record and logs of a failure stay in {@code target/checks}. */
 final class UnderLoad {
-    /** Light enough for two cores. */
+    /** A light load, so that the time goes to the faults. */
     private static final String LIGHT = "--nodes 4 --clients 2 --rate 150 --live 100 --seconds 0";
 
     private UnderLoad() {}

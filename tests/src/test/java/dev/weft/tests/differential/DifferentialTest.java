@@ -6,6 +6,7 @@ import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.TestFactory;
 /** Compares every program's outcomes in one JVM with those on a cluster that fails over and restarts. */
 class DifferentialTest {
     private static final String FILTER = System.getProperty("programs", ".*");
+    private static final Pattern OUTCOME = Pattern.compile(Rounds.MARK + "(\\w+\\.\\w+ \\d+) ([^\\n]*)");
     private static final List<String> ROUNDS = List.of("on a new cluster", "after a failover", "after a restart");
 
     @TestFactory
@@ -54,11 +56,10 @@ class DifferentialTest {
         }
     }
 
-    /** By program and round. */
+    /** By program and round. The JVM writes its warnings in pieces, so an outcome may start in the middle of a line. */
     private static Map<String, String> outcomes(String output) {
-        return output.lines()
-                .filter(line -> line.startsWith(Rounds.MARK))
-                .map(line -> line.split(" ", 4))
-                .collect(Collectors.toMap(words -> words[1] + " " + words[2], words -> words[3]));
+        return OUTCOME.matcher(output)
+                .results()
+                .collect(Collectors.toMap(found -> found.group(1), found -> found.group(2)));
     }
 }

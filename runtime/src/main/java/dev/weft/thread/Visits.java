@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 final class Visits {
     private static final String CALL_OUT = Calls.class.getName() + ".callOut";
 
+    private static final String INVOKE = Operations.class.getName() + ".invoke";
+
     /** Each of these runs in a frame of its own. */
     private static final Set<String> ENTRIES = Set.of(
             "dev.weft.objects.Bodies.invoke",
@@ -53,12 +55,14 @@ final class Visits {
 
     private List<Presence.Visit> cut(StackTraceElement[] stack) {
         boolean inApplication = false;
+        boolean invoking = false;
         String previous = "";
         for (StackTraceElement element : Arrays.asList(stack).reversed()) {
             String type = element.getClassName();
             String method = type + "." + element.getMethodName();
             if (RUNTIME.stream().anyMatch(type::startsWith)) {
                 inApplication = false;
+                invoking |= method.equals(INVOKE);
                 if (method.equals(CALL_OUT) && !outcalls.isEmpty()) {
                     callOut();
                 } else if (ENTRIES.contains(method) && !method.equals(previous) && !frames.isEmpty()) {
@@ -67,6 +71,7 @@ final class Visits {
             } else {
                 inApplication |= element.getModuleName() == null;
                 if (inApplication && !type.startsWith("jdk.internal.") && !type.equals("java.lang.VirtualThread")) {
+                    invoking = false;
                     lines.addFirst(method + "(" + source(element) + ")");
                 }
             }
@@ -76,6 +81,12 @@ final class Visits {
             callOut(); // the JVM cuts a very deep stack short
         }
         frames.forEach(frame -> enter(frame.ref()));
+        if (invoking && strand.awaited != null && !lines.isEmpty()) {
+            // A call within this node that queues has no frame yet, and its method's line is the callee's.
+            String callee = lines.removeFirst();
+            enter(strand.awaited.ref);
+            lines.add(callee);
+        }
         if (strand.head || !lines.isEmpty()) {
             end(0, Integer.MAX_VALUE);
         }

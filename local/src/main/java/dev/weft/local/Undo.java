@@ -1,9 +1,15 @@
 package dev.weft.local;
 
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
 /** Runs an action once, when it is closed or when the JVM exits (as on Ctrl-C), unless it has been cancelled. */
 public final class Undo implements AutoCloseable {
+    /** Steps share it. Hooks run side by side, and one may remove the folder that another's step is writing to. */
+    private static final ReadWriteLock STEPS = new ReentrantReadWriteLock();
+
     private final Runnable action;
-    private final Thread hook = new Thread(this::run, "undo");
+    private final Thread hook = new Thread(this::runAtExit, "undo");
     private boolean over;
 
     public Undo(Runnable action) {
@@ -13,10 +19,15 @@ public final class Undo implements AutoCloseable {
 
     /** Runs a step that the action must take back, so never during or after the action. */
     public synchronized void unlessUndone(Runnable step) {
-        if (over) {
-            throw new UserError("stopped");
+        STEPS.readLock().lock();
+        try {
+            if (over || isExiting()) {
+                throw new UserError("stopped");
+            }
+            step.run();
+        } finally {
+            STEPS.readLock().unlock();
         }
-        step.run();
     }
 
     public synchronized void cancel() {
@@ -41,6 +52,14 @@ public final class Undo implements AutoCloseable {
         } catch (IllegalStateException exiting) {
             return true;
         }
+    }
+
+    /** Waits for the steps under way; no other begins once the JVM is exiting. */
+    @SuppressWarnings("LockNotBeforeTry") // nothing is done under it
+    private void runAtExit() {
+        STEPS.writeLock().lock();
+        STEPS.writeLock().unlock();
+        run();
     }
 
     private synchronized void run() {

@@ -8,7 +8,8 @@ import dev.weft.membership.Profile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,30 +21,37 @@ import java.util.stream.Stream;
 /**
  * Gathers complaints of broken links on the leader, and evicts one end of each: first those that the controllers cannot
  * hear either, then between two nodes the one in most complaints, and then clients.
+ *
+ * <p>TCP can deliver a complaint long after its link has healed. A member repeats a true one, so nothing is done until
+ * some complaint has come again, later than the backlog that it may have been part of.
  */
 final class Complaints {
     private static final int GATHER_TICKS = Ticks.ofMillis(300);
+    private static final int REPEAT_TICKS = Ticks.ofMillis(150);
+    private static final int FORGET_TICKS = Ticks.ofMillis(1_000);
 
     private final Watch watch;
-    private final Set<Complained> open = new LinkedHashSet<>();
-    private long firstAt;
+    private final Map<Complained, Long> firstAt = new LinkedHashMap<>();
+    private final Set<Complained> open = firstAt.keySet();
+    private final Set<Complained> repeated = new HashSet<>();
 
     Complaints(Watch watch) {
         this.watch = watch;
     }
 
     void add(Complained complaint) {
-        if (open.isEmpty()) {
-            firstAt = watch.now();
+        if (watch.now() - firstAt.computeIfAbsent(complaint, _ -> watch.now()) >= REPEAT_TICKS) {
+            repeated.add(complaint);
         }
-        open.add(complaint);
     }
 
     List<Command> verdicts(ClusterState state, Jury jury) {
         List<Command> verdicts = new ArrayList<>();
-        if (open.isEmpty() || watch.now() - firstAt < GATHER_TICKS) {
+        open.removeIf(complaint -> age(complaint) > FORGET_TICKS && !repeated.contains(complaint));
+        if (repeated.stream().noneMatch(complaint -> age(complaint) >= GATHER_TICKS)) {
             return verdicts;
         }
+        repeated.clear();
         // A pause explains a complaint. If the link is still broken after it, the complaint will come again.
         open.removeIf(complaint -> complaint.by() == complaint.of()
                 || ends(complaint).anyMatch(end -> state.member(end) == null || watch.justReturned(end)));
@@ -61,6 +69,10 @@ final class Complaints {
             verdicts.add(new Command.Evict(victim, reason, false, accusers));
         }
         return verdicts;
+    }
+
+    private long age(Complained complaint) {
+        return watch.now() - Objects.requireNonNull(firstAt.get(complaint));
     }
 
     /** Links between nodes come first: a node that is cut off from everybody then costs no client. */

@@ -59,7 +59,7 @@ final class Grants {
             }
         } else if (member == null || member.ticket().session() != renew.session()) {
             session.send(new FromController.Evicted(state.view().describeGone(incarnation)));
-        } else {
+        } else if (!watch.awaitsVerdict(incarnation)) {
             session.member = member;
             session.sentEpoch = Math.max(session.sentEpoch, renew.epoch());
             sessions.put(incarnation, session);

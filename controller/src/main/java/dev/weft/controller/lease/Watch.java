@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Watch {
     private static final int QUIET_TICKS = Ticks.ofMillis(1_000);
     private static final int SILENT_TICKS = Ticks.ofMillis(2_750);
+    private static final int VERDICT_TICKS = Ticks.ofMillis(500);
     private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(750);
 
     private final Loop loop;
@@ -91,6 +92,15 @@ final class Watch {
     long silenceTicks(long incarnation) {
         Heard member = members.get(incarnation);
         return member == null ? 0 : member.silence;
+    }
+
+    /**
+     * Whether this controller has just begun to call the member silent. Its eviction may be on its way, and a grant now
+     * would make the barrier wait out a whole new lease.
+     */
+    boolean awaitsVerdict(long incarnation) {
+        long over = silenceTicks(incarnation) - SILENT_TICKS;
+        return over >= 0 && over < VERDICT_TICKS;
     }
 
     boolean isQuiet(long incarnation) {

@@ -190,7 +190,7 @@ class LeaseTest {
     @Test
     void aBrokenLinkCostsOneEndWhichStaysOutUntilItIsMended() {
         world.separate(a.host, b.host);
-        a.client.complain(b.client.self());
+        complainTwice(a, b);
         world.await(500, () -> !b.expulsions.isEmpty());
         world.run(20_000);
         assertThat(b.client.self()).isZero();
@@ -205,10 +205,10 @@ class LeaseTest {
     void aNodeInMostComplaintsGoesBeforeAnyClientAndOtherwiseTheClientGoes() {
         Member client = cluster.client("x", "app");
         cluster.settle();
-        List.of(b, c, client).forEach(other -> a.client.complain(other.client.self()));
+        List.of(b, c, client).forEach(other -> complainTwice(a, other));
         world.run(500);
         cluster.settle();
-        client.client.complain(b.client.self());
+        complainTwice(client, b);
         world.run(500);
         assertThat(cluster.status().evictions()).extracting(Departure::title).containsExactly("node a", "client x");
     }
@@ -217,11 +217,44 @@ class LeaseTest {
     void aComplaintThatAPauseExplainsIsDropped() {
         a.host.pause();
         world.run(2_000);
-        b.client.complain(a.client.self());
+        complainTwice(b, a);
         world.run(100);
         a.host.resume();
         world.run(5_000);
         assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void aComplaintThatIsNotRepeatedEvictsNobody() {
+        a.client.complain(b.client.self());
+        world.run(5_000);
+        a.client.complain(b.client.self());
+        world.run(5_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    /** As a link does while it is broken. */
+    private void complainTwice(Member by, Member of) {
+        long peer = of.client.self();
+        by.client.complain(peer);
+        world.after(250 * World.MILLI, () -> by.client.complain(peer));
+    }
+
+    @Test
+    void aMemberThatThawsAsItIsEvictedDoesNotHoldUpTheBarrier() {
+        for (int pause = 2_500; pause <= 2_900; pause += 10) {
+            long old = a.client.self();
+            a.host.pause();
+            world.run(pause);
+            a.host.resume();
+            world.run(600);
+            assertThat(b.isStable())
+                    .as("after a pause of %d ms, in which %d was evicted", pause, old)
+                    .isTrue();
+            cluster.settle();
+            world.run(1_000 + pause % 250);
+        }
+        assertThat(a.expulsions).isNotEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ public enum Role {
     NODE,
     CLIENT,
     CONSOLE,
+    CHECK,
     TOOL;
 
     @Override

@@ -39,7 +39,7 @@ public final class Lab implements AutoCloseable {
     public static int runInside(List<String> args) {
         Shell.run("unshare", "--net", "--mount", "nft", "list", "tables");
         ProcessBuilder command = Installation.current()
-                .command(Role.TOOL, List.of("-D" + INSIDE + "=true"), args)
+                .command(Role.CHECK, List.of("-D" + INSIDE + "=true"), args)
                 .inheritIO();
         command.command().addAll(0, List.of("unshare", "--net", "--mount"));
         Process inside = Lifetime.OWNED.start(command);

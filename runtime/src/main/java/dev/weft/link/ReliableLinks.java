@@ -117,7 +117,10 @@ public final class ReliableLinks implements Links {
     boolean deliver(long from, Lane lane, long epoch, In content) {
         if (epoch > membership.view().epoch()) {
             membership.catchUp(epoch);
-            return false;
+            // Views come late just when much is failing, and an interrupt needs only that its sender can be answered.
+            if (lane != Lane.URGENT || membership.view().member(from) == null) {
+                return false;
+            }
         }
         handler(lane).receive(from, content);
         return true;

@@ -37,6 +37,7 @@ public final class ClusterView implements View, Writable {
     private final Map<ThreadId, String> condemnedReasons;
     private final List<StuckOn> stuckOn;
     private final List<Stuck> stuck;
+    private final LongSet unclaimed = new LongOpenHashSet(0);
     private final Layout shards;
 
     private ClusterView() {
@@ -77,7 +78,10 @@ public final class ClusterView implements View, Writable {
         stuckOn = byMember.values().stream()
                 .filter(on -> !on.threads().isEmpty() && (fencing || live.find(on.member()) != null))
                 .toList();
-        stuck = stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
+        List<Stuck> reported =
+                stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
+        stuck = reported.stream().filter(entry -> !entry.isLoans()).toList();
+        reported.stream().filter(Stuck::isLoans).forEach(loans -> unclaimed.addAll(loans.monitors()));
         shards = base.shards.updated(new In(delta.shards()));
     }
 
@@ -160,6 +164,12 @@ public final class ClusterView implements View, Writable {
         return stuck;
     }
 
+    @Override
+    public boolean hasUnclaimedLoans(int shard) {
+        return !unclaimed.isEmpty() && unclaimed.contains(shard);
+    }
+
+    /** All that the member last reported. */
     public List<Stuck> stuckOn(long member) {
         for (StuckOn on : stuckOn) {
             if (on.member() == member) {

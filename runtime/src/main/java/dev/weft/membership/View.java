@@ -34,6 +34,11 @@ public interface View {
     /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. */
     List<Stuck> stuck();
 
+    /** Whether some node has objects of the shard that its primary may not know of, and must not open. */
+    default boolean hasUnclaimedLoans(int shard) {
+        return false;
+    }
+
     ShardMap shards();
 
     /** One incarnation of a node or a client. Clients listen too, for interrupts, joins and the fate of threads. */
@@ -50,5 +55,17 @@ public interface View {
     }
 
     /** A dead thread that is still in library code, with the hash of each monitor that it holds anywhere. */
-    record Stuck(ThreadId thread, List<Long> monitors) {}
+    record Stuck(ThreadId thread, List<Long> monitors) {
+        /**
+         * The shards for {@link #hasUnclaimedLoans}. Like a stuck thread's monitors, they must be known when a barrier
+         * ends, and outlast an evicted member's lease. So they are reported the same way, under a number that no thread has.
+         */
+        public static Stuck loans(long borrower, List<Long> shards) {
+            return new Stuck(new ThreadId(borrower, 0), shards);
+        }
+
+        boolean isLoans() {
+            return thread.number() == 0;
+        }
+    }
 }

@@ -46,6 +46,11 @@ public final class Layout implements ShardMap {
         return entries[shard].generation();
     }
 
+    @Override
+    public boolean doubted(int shard) {
+        return entries[shard].doubted();
+    }
+
     public Entry entry(int shard) {
         return entries[shard];
     }

@@ -16,4 +16,9 @@ public interface ShardMap {
      * serves the shard until it is stable.
      */
     int generation(int shard);
+
+    /** Whether the shard is recovering from a loss of data or of the map, so that its history may not be the one known here. */
+    default boolean doubted(int shard) {
+        return false;
+    }
 }

@@ -141,7 +141,12 @@ final class Causality {
 
     /** Keeps the cell until what it has seen is saved. Returns whether there is anything to wait for. */
     boolean track(Cell cell) {
-        if (!cell.tracked && !cell.seen.isEmpty() && !cell.borrowed && !cell.discarded) {
+        return cell.borrowed ? cell.tracked : verify(cell);
+    }
+
+    /** As {@link #track}, even for a borrowed cell, so that it is repaired at once if it has seen a lost record. */
+    boolean verify(Cell cell) {
+        if (!cell.tracked && !cell.seen.isEmpty() && !cell.discarded) {
             cell.tracked = true;
             site.cells.use(cell);
             if (tracked.isEmpty()) {
@@ -197,6 +202,10 @@ final class Causality {
         Deps[] undone = {Deps.NONE};
         Runnable dropVoidVersions = () -> {
             undone[0] = cell.seen.filter(site.ledger.lost);
+            if (cell.borrowed && undone[0].any((shard, _) -> shard == cell.shard)) {
+                // No patch undoes the object's own record, so only its primary knows the state.
+                site.cells.discard(cell, "a write to " + cell.ref + " was lost when the node of its shard failed");
+            }
             if (cell.history != null) {
                 cell.history = cell.history.without(site.ledger.lost);
             }

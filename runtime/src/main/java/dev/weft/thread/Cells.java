@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.placement.ShardMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,29 +116,44 @@ final class Cells {
         }
     }
 
-    /** Drops the shard's idle cells, and returns those in use. */
-    List<Cell> handOver(int shard) {
-        List<Cell> busy = new ArrayList<>();
-        for (Cell cell : List.copyOf(table.values())) {
-            if (cell.shard == shard && cell.users == 0) {
-                drop(cell);
-            } else if (cell.shard == shard) {
-                busy.add(cell);
-            }
+    /** Drops the shard's idle cells, and keeps those in use on loan. */
+    void handOver(int shard) {
+        for (Cell cell : of(shard)) {
+            keepOnLoan(cell);
         }
-        return busy;
+    }
+
+    List<Cell> of(int shard) {
+        return table.values().stream().filter(cell -> cell.shard == shard).toList();
+    }
+
+    private boolean keepOnLoan(Cell cell) {
+        if (cell.users == 0) {
+            drop(cell);
+            return false;
+        }
+        cell.borrowed = true;
+        cell.exposed = true; // what it has seen would not go home with it
+        return true;
     }
 
     void viewChanged(ShardMap before, ShardMap now) {
-        if (before == now || before.count() == 0) {
+        if (before.count() == 0
+                || IntStream.range(0, now.count())
+                        .allMatch(shard -> before.generation(shard) == now.generation(shard))) {
             return;
         }
         for (Cell cell : List.copyOf(table.values())) {
-            if (before.generation(cell.shard) != now.generation(cell.shard)) {
+            if (before.generation(cell.shard) == now.generation(cell.shard)) {
+                continue;
+            }
+            if (now.doubted(cell.shard)) {
                 table.remove(cell.ref); // the barrier keeps newcomers out
                 String reason = "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off";
                 cell.occupants().forEach(strand -> site.fence.killBeforeFailover(strand, reason));
                 discard(cell, reason);
+            } else if (keepOnLoan(cell)) {
+                site.loans.reclaim(cell.shard);
             }
         }
     }

@@ -44,6 +44,9 @@ final class Fence {
     /** A check looks at every dead thread. The pause after it grows with them, or thousands would get no time to unwind. */
     private static final long PAUSE_NANOS_PER_DEAD = 10_000;
 
+    /** Cold code on a busy core is slower than that, so the pause is also this many times as long as the last check. */
+    private static final int PAUSE_PER_CHECK = 8;
+
     /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
     private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
 
@@ -66,6 +69,7 @@ final class Fence {
     private List<View.Stuck> reportedStuck = List.of();
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
+    private long lastCheckNanos;
     private boolean attention;
 
     Fence(Site site) {
@@ -188,7 +192,7 @@ final class Fence {
             stuckMonitors.addAll(stuck.monitors());
             stuckThreads.add(stuck.thread());
         }
-        if (dead.size() * PAUSE_NANOS_PER_DEAD < CHECK_NANOS) {
+        if (pauseNanos() < CHECK_NANOS) {
             check();
         } else {
             checkSoon();
@@ -249,11 +253,16 @@ final class Fence {
             timer.cancel();
         }
         checkIsNear = nanos == CHECK_NANOS;
-        timer = site.loop.schedule(
-                Math.max(nanos, Math.min(dead.size() * PAUSE_NANOS_PER_DEAD, Limits.TICK_NANOS)), () -> {
-                    checkIsNear = false;
-                    check();
-                });
+        timer = site.loop.schedule(Math.max(nanos, pauseNanos()), () -> {
+            checkIsNear = false;
+            check();
+        });
+    }
+
+    private long pauseNanos() {
+        return Math.min(
+                Math.max(dead.size() * PAUSE_NANOS_PER_DEAD, dead.isEmpty() ? 0 : lastCheckNanos * PAUSE_PER_CHECK),
+                Limits.TICK_NANOS);
     }
 
     private void check() {
@@ -305,6 +314,7 @@ final class Fence {
             }
         }
         setAttention(anyRuns);
+        lastCheckNanos = site.loop.nanoTime() - now;
         if (mayReport && site.expelled() == null) {
             report(view.fenceEpoch(), stuck);
         }
@@ -330,8 +340,18 @@ final class Fence {
             }
             reportedEpoch = epoch;
             reportedStuck = stuck;
-            site.membership.report(epoch, stuck);
+            reportLoans();
         }
+    }
+
+    /** Repeats the last report, with the loans that are unclaimed now. Those grow only with a new fence. */
+    void reportLoans() {
+        List<Long> shards = site.loans.unclaimed();
+        List<View.Stuck> all = new ArrayList<>(reportedStuck);
+        if (!shards.isEmpty()) {
+            all.add(View.Stuck.loans(site.self, shards));
+        }
+        site.membership.report(reportedEpoch, all);
     }
 
     private void stopped(Strand strand, Death death) {

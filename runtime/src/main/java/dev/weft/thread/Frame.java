@@ -69,6 +69,10 @@ public final class Frame {
         return ref;
     }
 
+    public boolean isDead() {
+        return strand.death != null;
+    }
+
     public Object body() {
         return Objects.requireNonNull(body);
     }

@@ -36,6 +36,8 @@ sealed interface Message extends Writable {
             case 12 -> new LoanWritten(in.varint(), in.varint());
             case 13 -> new AskBusy(in.varint());
             case 14 -> new Overloaded();
+            case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
+            case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -170,6 +172,22 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             out.u8(12).varint(request).varint(stamp);
+        }
+    }
+
+    /** From a borrower to the primary of a later generation: the objects that it still has, as in a hand-over's note. */
+    record LoanClaim(int shard, int generation, byte[] note) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(15).varint(shard).varint(generation).bytes(note);
+        }
+    }
+
+    /** The claim is not {@code taken} if the receiver does not serve that generation. */
+    record LoanClaimed(int shard, int generation, boolean taken) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(16).varint(shard).varint(generation).bool(taken);
         }
     }
 

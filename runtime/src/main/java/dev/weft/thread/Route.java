@@ -84,7 +84,10 @@ final class Route {
                 return site.self;
             }
             long borrower = site.loans.borrower(ref);
-            return borrower == 0 ? use(site.cells.open(ref, shard)) : unlessUseless(borrower);
+            if (borrower != 0) {
+                return unlessUseless(borrower);
+            }
+            return site.view().hasUnclaimedLoans(shard) ? 0 : use(site.cells.open(ref, shard));
         }
         long next = hint != 0 ? hint : map.primary(shard);
         hint = 0;

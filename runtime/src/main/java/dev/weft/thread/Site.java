@@ -15,6 +15,8 @@ import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
+import dev.weft.thread.Message.LoanClaim;
+import dev.weft.thread.Message.LoanClaimed;
 import dev.weft.thread.Message.LoanWrite;
 import dev.weft.thread.Message.LoanWritten;
 import dev.weft.thread.Message.Overloaded;
@@ -161,6 +163,8 @@ final class Site {
             case AskBusy ask -> send(from, new Joined(ask.query(), Reply.of(isBusy())));
             case LoanWrite write -> loans.written(from, write);
             case LoanWritten written -> loans.answered(written);
+            case LoanClaim claim -> loans.claimed(from, claim);
+            case LoanClaimed claimed -> loans.answered(claimed);
         }
     }
 

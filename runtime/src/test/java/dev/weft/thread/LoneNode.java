@@ -67,6 +67,7 @@ final class LoneNode implements AutoCloseable {
             case "member" -> fake(View.Member.class, (_, _) -> "a member");
             case "condemned" -> Map.copyOf(condemned);
             case "stuck", "members" -> List.of();
+            case "hasUnclaimedLoans" -> false;
             default -> epoch;
         });
         List<Membership.Listener> listeners = new ArrayList<>();

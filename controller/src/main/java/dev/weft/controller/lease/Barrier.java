@@ -49,9 +49,10 @@ final class Barrier {
         for (Registration member : state.members()) {
             long incarnation = member.incarnation();
             ToController.Report report = reports.get(incarnation);
+            // A list that the view already shows is set again: an older report may still be on its way into the log.
             if (report != null
                     && report.serial() > member.stuckSerial()
-                    && !report.stuck().equals(view.stuckOn(incarnation))) {
+                    && !(report.stuck().isEmpty() && view.stuckOn(incarnation).isEmpty())) {
                 verdicts.add(new Command.SetStuck(incarnation, report));
             }
             // Nothing reaches a member from a view older than its join, so an earlier fence finds no thread on it.

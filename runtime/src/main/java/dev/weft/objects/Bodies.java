@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Bodies implements Application {
     private static final ScopedValue<Birth> BIRTH = ScopedValue.newInstance();
 
+    private final ObjectSpace space;
     private final Catalog catalog;
     private final Values values;
     private final Messages messages;
@@ -22,7 +23,8 @@ final class Bodies implements Application {
     /** The identity that the constructor now running is to take. */
     private record Birth(Identity identity, Frame frame) {}
 
-    Bodies(Catalog catalog, Values values, Messages messages) {
+    Bodies(ObjectSpace space, Catalog catalog, Values values, Messages messages) {
+        this.space = space;
 
         this.catalog = catalog;
         this.values = values;
@@ -49,7 +51,10 @@ final class Bodies implements Application {
     public Object construct(Frame frame) throws Throwable {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
         try {
-            return ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
+            Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
+            frame.alias(-1);
+            space.escapes.settle(identity, frame);
+            return body;
         } finally {
             identity.left();
         }
@@ -77,7 +82,13 @@ final class Bodies implements Application {
             if (operation == null) {
                 return Messages.noSuchOperation();
             }
-            return messages.returned(operation.run(frame, messages.arguments(in)), operation.resultName);
+            Object result;
+            try {
+                result = operation.run(frame, messages.arguments(in));
+            } finally {
+                space.escapes.settle(identity, frame);
+            }
+            return messages.returned(result, operation.resultName);
         } catch (Throwable thrown) {
             return failure(thrown);
         } finally {
@@ -98,12 +109,12 @@ final class Bodies implements Application {
 
     @Override
     public byte[] save(Object body) {
-        return values.save(body);
+        return noted(body, values.save(body));
     }
 
     @Override
     public byte[] saveFields(Object body, byte[] base, long fields) {
-        return values.saveFields(body, base, fields);
+        return noted(body, values.saveFields(body, base, fields));
     }
 
     @Override
@@ -119,6 +130,20 @@ final class Bodies implements Application {
     @Override
     public boolean mustStay(Object body) {
         Identity identity = Identity.require(body);
-        return identity.spawned || identity.holdsLocks() || identity.type.hasUnsavedState(body);
+        if (!identity.mustStay()) {
+            return identity.holdsLocks();
+        }
+        if (identity.type.hasParts) {
+            space.sweeper.keep(identity);
+        }
+        return true;
+    }
+
+    private static byte[] noted(Object body, byte[] state) {
+        Loose loose = Identity.require(body).loose;
+        if (loose != null) {
+            loose.saved = state;
+        }
+        return state;
     }
 }

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class Dispatch {
     private final Threads threads;
     private final Messages messages;
+    private final Escapes escapes;
 
-    Dispatch(Threads threads, Messages messages) {
+    Dispatch(Threads threads, Messages messages, Escapes escapes) {
+        this.escapes = escapes;
         this.threads = threads;
         this.messages = messages;
     }
@@ -58,12 +60,14 @@ final class Dispatch {
         return visit.entered ? visit.result : method.invokeWithArguments(arguments);
     }
 
-    /** Saves what may have changed in these fields outside any frame, unless the body has been dropped. */
-    void save(Identity target, long fields) {
-        visit(target, frame -> {
-            frame.alias(fields);
-            return null;
-        });
+    /** Saves what has changed in the body outside any frame. False if the body has been dropped. */
+    boolean save(Identity target) {
+        return target.mayBeLive()
+                && enter(target, frame -> {
+                            frame.alias(-1);
+                            return null;
+                        })
+                        .entered;
     }
 
     /** The innermost frame, if the target is a handle to that frame's own object. */
@@ -73,6 +77,7 @@ final class Dispatch {
     }
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
+        Tasks.checkpoint();
         byte[] reply = threads.call(target.ref, messages.request(operation, arguments));
         if (Messages.isThrown(reply)) {
             throw Traces.stitch(messages.thrown(reply), operation);
@@ -84,7 +89,23 @@ final class Dispatch {
         return messages.value(reply);
     }
 
+    /** Runs application code in a frame. Its result is no copy, and may be a part of the state. */
     private Visit visit(Identity target, Work work) {
+        Tasks.checkpoint();
+        Visit visit = enter(target, frame -> {
+            try {
+                return work.run(frame);
+            } finally {
+                escapes.settle(target, frame);
+            }
+        });
+        if (visit.result != null && !Immutables.isAtom(visit.result)) {
+            escapes.lent(target);
+        }
+        return visit;
+    }
+
+    private Visit enter(Identity target, Work work) {
         Visit visit = new Visit(work);
         try {
             threads.inside(target.ref, Objects.requireNonNull(target.body), visit);

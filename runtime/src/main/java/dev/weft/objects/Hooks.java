@@ -196,6 +196,24 @@ public final class Hooks {
         call(target, key, new @Nullable Object[] {value});
     }
 
+    /** The value is in the static, or in its map. Takes and gives the last that this run of the method has told of. */
+    public static @Nullable Object reaching(@Nullable Object value, @Nullable Object last, String name) {
+        Reach reach = value == last || value == null ? null : Reach.current();
+        if (reach != null && value != null && (value instanceof Enum || !Immutables.isAtom(value))) {
+            reach.roots.put(value, name);
+        }
+        return value;
+    }
+
+    /** As {@link #reaching}, for a static map that is used only by key. */
+    public static @Nullable Object reachingTable(@Nullable Object table, @Nullable Object last, String name) {
+        Reach reach = table == last || table == null ? null : Reach.current();
+        if (reach != null) {
+            reach.tables.put(table, name);
+        }
+        return table;
+    }
+
     /** Before a value is stored so that, if it is the one in {@code source}, both the field and the static have it. */
     public static void sharingWithStatic(
             @Nullable Object value, @Nullable Object source, Object self, String field, String global) {
@@ -267,6 +285,7 @@ public final class Hooks {
 
     public static void checkpoint() {
         tell(Threads::checkpoint);
+        Tasks.checkpoint();
     }
 
     // The thread
@@ -281,7 +300,16 @@ public final class Hooks {
 
     /** Returns what to give to another thread in place of the task. An application's own executor may look into it. */
     public static @Nullable Object task(@Nullable Object runner, @Nullable Object task) {
-        return runner == null || runner.getClass().getClassLoader() == null ? Tasks.watch(task) : task;
+        return Tasks.give(task, runner == null || runner.getClass().getClassLoader() == null);
+    }
+
+    /** Whether a body has given this task to another thread, so that its method must go through {@link #perform}. */
+    public static boolean isGiven(Object task) {
+        return Tasks.awaits(task);
+    }
+
+    public static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
+        return Tasks.perform(task, method);
     }
 
     public static void poll() {

@@ -33,7 +33,8 @@ public final class Identity {
 
     private int lookups;
 
-    private @Nullable Tasks tasks;
+    /** Null while only frames can change the state. */
+    volatile @Nullable Loose loose;
 
     /** Holds of ReentrantLocks that were taken in this body's frames. Changed under this object's monitor. */
     private volatile int locks;
@@ -79,11 +80,19 @@ public final class Identity {
         return body != null && !dropped;
     }
 
-    synchronized Tasks tasks() {
-        if (tasks == null) {
-            tasks = new Tasks(this);
+    synchronized Loose loosen() {
+        Loose known = loose;
+        if (known == null) {
+            known = new Loose();
+            loose = known;
         }
-        return tasks;
+        return known;
+    }
+
+    /** Whether outside code may refer to the body's objects, or it has something that a load would not bring back. */
+    boolean mustStay() {
+        Loose known = loose;
+        return spawned || (known != null && known.mustStay()) || type.hasUnsavedState(Escapes.body(this));
     }
 
     synchronized void countLocks(int change) {

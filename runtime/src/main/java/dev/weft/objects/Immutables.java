@@ -51,6 +51,13 @@ public final class Immutables {
     private static final Pattern READ_ONLY_COLLECTION = Pattern.compile(
             "java\\.util\\.(ImmutableCollections\\$.*|Collections\\$(Unmodifiable|Empty|Singleton|Copies).*)");
 
+    private static final ClassValue<Boolean> ATOMS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return isJdkValue(type.getName()) || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isAssignableFrom(type));
+        }
+    };
+
     private Immutables() {}
 
     /** Whether this is the name of one of the JDK's immutable classes. */
@@ -90,9 +97,7 @@ public final class Immutables {
     }
 
     static boolean isAtom(Object value) {
-        return isJdkValue(value.getClass().getName())
-                || Identity.of(value) != null
-                || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isInstance(value));
+        return ATOMS.get(value.getClass()) || Identity.of(value) != null;
     }
 
     /** Whether the value itself cannot change. A bare Object is there to be locked, which a copy does not allow. */

@@ -16,6 +16,9 @@ public final class ObjectSpace implements AutoCloseable {
     final Threads threads;
     final Messages messages;
     final Dispatch calls;
+    final Values values;
+    final Escapes escapes;
+    final Sweeper sweeper;
     private final Bodies bodies;
     private final Backend backend;
 
@@ -25,8 +28,11 @@ public final class ObjectSpace implements AutoCloseable {
         Values values = new ValueCodec(code.loader(), catalog);
         this.threads = threads;
         this.messages = new Messages(values);
-        this.calls = new Dispatch(threads, messages);
-        this.bodies = new Bodies(catalog, values, messages);
+        this.values = values;
+        this.escapes = new Escapes(this, values);
+        this.sweeper = new Sweeper(this, values);
+        this.calls = new Dispatch(threads, messages, escapes);
+        this.bodies = new Bodies(this, catalog, values, messages);
         this.backend = new ClusterBackend(this, threads, nodeName);
     }
 

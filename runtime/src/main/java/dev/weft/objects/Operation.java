@@ -29,6 +29,7 @@ public final class Operation {
     private final java.lang.reflect.Member member;
     private final boolean writes;
     private final long mask;
+    private final long reaches;
     private @Nullable MethodHandle handle;
 
     Operation(java.lang.reflect.Member member, boolean writes, String wireName) {
@@ -40,6 +41,7 @@ public final class Operation {
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         this.mask = writes && !Modifier.isTransient(member.getModifiers()) ? 1L << SharedType.bit((Field) member) : 0;
+        this.reaches = mayHoldParts() ? mask : 0;
         this.isSynchronized = member instanceof Method method && method.isAnnotationPresent(WasSynchronized.class);
     }
 
@@ -60,6 +62,14 @@ public final class Operation {
         return member instanceof Method;
     }
 
+    /** Whether this is a saved field whose value may be mutable. */
+    boolean mayHoldParts() {
+        return member instanceof Field field
+                && !Modifier.isTransient(field.getModifiers())
+                && !field.getType().isPrimitive()
+                && !Immutables.isJdkValue(field.getType().getName());
+    }
+
     Class<?> fieldType() {
         return ((Field) member).getType();
     }
@@ -76,6 +86,7 @@ public final class Operation {
             Hooks.expose(false);
         }
         frame.written |= mask;
+        frame.reached |= reaches;
         return target.invokeExact(frame.body(), arguments);
     }
 

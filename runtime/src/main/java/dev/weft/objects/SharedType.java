@@ -36,6 +36,9 @@ public final class SharedType {
     /** False if its fields hold only numbers, JDK values and arrays of them. */
     final boolean mayReachItself;
 
+    /** False if its saved fields hold only numbers and JDK values. */
+    final boolean hasParts;
+
     private final MethodHandle constructor;
     private final MethodHandle blank;
     private final Map<String, Operation> byKey = new HashMap<>();
@@ -71,6 +74,7 @@ public final class SharedType {
         line.forEach(this::addMembers);
         mayReachItself =
                 byKey.values().stream().anyMatch(operation -> !operation.isMethod() && !isFlat(operation.fieldType()));
+        hasParts = byKey.values().stream().anyMatch(Operation::mayHoldParts);
         unused = handle(Ref.of(prefix, ""));
     }
 

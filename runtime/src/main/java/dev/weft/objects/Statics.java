@@ -80,15 +80,17 @@ public final class Statics {
                 return "the thread-local " + field.getName() + " would not follow a thread from node to node. Pass the"
                         + " value as an argument, or mark the field @PerProcess.";
             }
-            if (Modifier.isStatic(field.getModifiers()) && !isLogger(field.getType()) && !isConstant(field)) {
+            if (Modifier.isStatic(field.getModifiers())
+                    && !isLogger(field.getType().getName())
+                    && !isConstant(field)) {
                 return mutable(field.getName());
             }
         }
         return null;
     }
 
-    private static boolean isLogger(Class<?> type) {
-        return type.getSimpleName().endsWith("Logger") || type.getName().endsWith(".logging.Log");
+    public static boolean isLogger(String className) {
+        return className.endsWith("Logger") || className.endsWith(".logging.Log");
     }
 
     /** The weaver has checked that the class only reads its arrays, which is enough if they are private. */

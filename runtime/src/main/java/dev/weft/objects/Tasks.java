@@ -1,108 +1,182 @@
 package dev.weft.objects;
 
+import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
 import dev.weft.values.Fields;
+import dev.weft.values.WeakIdentityMap;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lambdas that one body has handed to other threads, and that may lead into its state without using {@code this}.
+ * The code that bodies hand to other threads, and that may lead into their state without using {@code this}.
  *
- * <p>They run outside any frame, so that they neither hold the object in place nor save a monitor holder's unreleased
- * writes. If one outlasts the call that started it, the body is saved afterwards. That waits until none is running,
- * since a thread outside a frame cannot be stopped for a snapshot.
+ * <p>A task runs outside any frame, so that it neither holds the object in place nor saves a monitor holder's unreleased
+ * writes. Once it has outlasted the call that gave it, the body is saved whenever the task ends, releases a lock or calls
+ * a shared object. A lambda is wrapped for that. An object of a class keeps its identity, and its method checks in.
  */
 final class Tasks {
-    private final Identity identity;
-    private final ReentrantLock lock = new ReentrantLock();
-    private int running;
+    private static final ThreadLocal<@Nullable Run> CURRENT = new ThreadLocal<>();
+    private static final WeakIdentityMap<Errand> GIVEN = new WeakIdentityMap<>();
+    private static final Set<Class<?>> GIVEN_CLASSES = ConcurrentHashMap.newKeySet();
 
-    /** The fields that ended tasks may have changed, and that no call will save. */
-    private long unsaved;
+    /** Spares a process without tasks the look-ups. Whoever runs a task has seen it set. */
+    private static boolean any;
 
-    Tasks(Identity identity) {
-        this.identity = identity;
+    /** {@code holdsParts} is false if the task can reach state only through statics and a body's methods. */
+    private record Errand(Identity giver, Frame call, boolean holdsParts) {}
+
+    private record Run(Object task, Errand errand, Reach reach) {}
+
+    private interface Work {
+        @Nullable
+        Object run() throws Throwable;
     }
 
-    /** Returns what to run in place of the task. */
-    static @Nullable Object watch(@Nullable Object task) {
+    private Tasks() {}
+
+    /** Returns what to run in place of the task, which is the task itself unless it {@code mayWrap} a lambda. */
+    static @Nullable Object give(@Nullable Object task, boolean mayWrap) {
         Frame frame = ObjectSpace.frame();
-        if (frame == null || task == null || !task.getClass().isHidden() || !capturesMutable(task)) {
+        if (frame == null
+                || task == null
+                || task.getClass().getClassLoader() == null
+                || task instanceof Wrapper
+                || task instanceof SharedObject) {
             return task;
         }
-        long fields = frame.lend();
-        return fields == 0 ? task : Identity.require(frame.body()).tasks().new Watched(task, frame, fields);
+        List<Object> held = held(task);
+        Errand errand =
+                new Errand(Identity.require(frame.body()), frame, !held.stream().allMatch(Immutables::isAtom));
+        if (!errand.holdsParts
+                && held.stream().map(Identity::of).noneMatch(shared -> shared != null && shared.mayBeLive())
+                && frame.reach == null
+                && !ObjectSpace.current().escapes.any()) {
+            return task;
+        }
+        any = true;
+        errand.giver.loosen();
+        frame.lend();
+        if (task.getClass().isHidden()) {
+            return mayWrap ? new Wrapper(task, errand) : task;
+        }
+        GIVEN.put(task, errand);
+        GIVEN_CLASSES.add(task.getClass());
+        return task;
     }
 
-    private static boolean capturesMutable(Object lambda) {
-        return Fields.of(lambda.getClass()).stream()
-                .map(field -> Fields.read(field, lambda))
-                .anyMatch(value -> value != null && !Immutables.isAtom(value));
+    private static List<Object> held(Object task) {
+        return Fields.of(task.getClass()).stream()
+                .filter(field -> field.getDeclaringClass().getClassLoader() != null)
+                .<Object>map(field -> Fields.read(field, task))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
-    private void begin() {
-        lock.lock();
-        try {
-            running++;
-        } finally {
-            lock.unlock();
+    /** Whether the task's method must run through {@link #perform}. */
+    static boolean awaits(Object task) {
+        if (!any || !GIVEN_CLASSES.contains(task.getClass())) {
+            return false;
+        }
+        Run run = CURRENT.get();
+        return (run == null || run.task != task) && GIVEN.get(task) != null;
+    }
+
+    static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
+        return perform(task, Objects.requireNonNull(GIVEN.get(task)), () -> method.invoke(task));
+    }
+
+    private static @Nullable Object perform(Object task, Errand errand, Work work) throws Throwable {
+        Run outer = CURRENT.get();
+        Run run = new Run(task, errand, new Reach());
+        CURRENT.set(run);
+        errand.giver.loosen().running.incrementAndGet();
+        try (AutoCloseable _ = () -> end(run, outer)) {
+            return work.run();
         }
     }
 
-    private void end(Frame starter, long fields) {
-        lock.lock();
-        try {
-            running--;
-            if (starter.hasTakenBack()) {
-                unsaved |= fields;
+    private static void end(Run run, @Nullable Run outer) {
+        CURRENT.set(outer);
+        save(run, run.errand.giver.loosen().running.decrementAndGet() == 0);
+    }
+
+    static @Nullable Reach reach() {
+        Run run = any ? CURRENT.get() : null;
+        return run == null ? null : run.reach;
+    }
+
+    /** Saves what the calling thread's task has changed so far, if it is in one. */
+    static void checkpoint() {
+        Run run = any ? CURRENT.get() : null;
+        if (run != null && ObjectSpace.frame() == null) {
+            CURRENT.set(null); // saving may run application code, which comes here again
+            try {
+                save(run, run.errand.giver.loosen().running.get() == 1);
+            } finally {
+                CURRENT.set(run);
             }
-            if (running == 0 && unsaved != 0 && identity.mayBeLive()) {
-                ObjectSpace.current().calls.save(identity, unsaved);
-                unsaved = 0;
-            }
-        } finally {
-            lock.unlock();
         }
     }
 
-    /** Whoever takes it calls only the method of the interface that the task itself has. */
-    private final class Watched implements Runnable, Callable<Object>, Supplier<Object> {
-        private final Object task;
-        private final Frame starter;
-        private final long fields;
-
-        Watched(Object task, Frame starter, long fields) {
-            this.task = task;
-            this.starter = starter;
-            this.fields = fields;
+    private static void save(Run run, boolean alone) {
+        ObjectSpace space = ObjectSpace.installed();
+        Errand errand = run.errand;
+        if (space == null) {
+            return;
         }
 
+        if (!errand.call.hasTakenBack()) {
+            // The call's own last save covers the body, and a constructor may be waiting for its task.
+            space.escapes.defer(errand.giver, run.reach);
+            return;
+        }
+        space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
+        if (errand.holdsParts && (alone || isSteady(space, errand.giver))) {
+            space.escapes.save(errand.giver, null, "a task that it had started");
+        }
+    }
+
+    /** A save that fails undoes writes, so one that other tasks keep upsetting is left to the last of them. */
+    private static boolean isSteady(ObjectSpace space, Identity giver) {
+        try {
+            space.values.save(Escapes.body(giver));
+            return true;
+        } catch (RefusedError | RuntimeException _) {
+            return false;
+        }
+    }
+
+    /** Whoever takes it calls only the method of the interface that the lambda itself has. */
+    private record Wrapper(Object task, Errand errand) implements Runnable, Callable<Object>, Supplier<Object> {
         @Override
         public void run() {
-            perform(() -> {
+            run(() -> {
                 ((Runnable) task).run();
-                return task;
+                return null;
             });
         }
 
         @Override
-        public Object call() {
-            return perform((Callable<?>) task);
+        public @Nullable Object call() {
+            return run(((Callable<?>) task)::call);
         }
 
         @Override
-        public Object get() {
-            return perform(((Supplier<?>) task)::get);
+        public @Nullable Object get() {
+            return run(((Supplier<?>) task)::get);
         }
 
-        private Object perform(Callable<?> work) {
-            begin();
-            try (AutoCloseable _ = () -> end(starter, fields)) {
-                return work.call();
-            } catch (Exception e) {
+        private @Nullable Object run(Work work) {
+            try {
+                return perform(task, errand, work);
+            } catch (Throwable e) {
                 throw SharedClasses.rethrow(e);
             }
         }

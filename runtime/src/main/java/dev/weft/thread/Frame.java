@@ -27,8 +27,11 @@ public final class Frame {
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 
-    /** The fields into which tasks that this call gave to other threads may lead. */
-    private long lent;
+    /** What the call has reached outside its object. Only the application's side looks into it. */
+    public @Nullable Object reach;
+
+    /** The call has given a task to another thread. */
+    private boolean lent;
 
     private volatile boolean takenBack;
 
@@ -85,10 +88,10 @@ public final class Frame {
         }
     }
 
-    /** The call gives a task to another thread. Returns the fields that the task may lead into. */
-    public long lend() {
-        lent |= touched();
-        return lent;
+    /** The call gives a task to another thread, which may lead into the state. */
+    public void lend() {
+        lent = true;
+        alias(touched());
     }
 
     /** Whether it is too late for the call's own last save to cover what its tasks write. For any thread. */
@@ -103,13 +106,14 @@ public final class Frame {
 
     /** Before the call's last save. */
     void takeBack() {
-        if (lent != 0) {
-            alias(lent);
+        if (lent) {
+            alias(Saves.ALL);
             takenBack = true;
         }
     }
 
-    long touched() {
+    /** The fields that the call may have changed. */
+    public long touched() {
         return written | reached | aliased;
     }
 

@@ -1,14 +1,11 @@
 package dev.weft.values;
 
-import dev.weft.RefusedError;
 import dev.weft.wire.In;
-import dev.weft.wire.Out;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,13 +29,6 @@ final class FieldState {
 
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
     private final List<Object> savedObjects;
-
-    /** A value written alone. It has no bytes if it cannot be written, and then only some of its objects. */
-    private record Image(byte @Nullable [] bytes, List<Object> objects) {
-        boolean matches(Image other) {
-            return bytes != null && Arrays.equals(bytes, other.bytes);
-        }
-    }
 
     FieldState(Kinds kinds, List<BodyField> all, Object body, byte[] state) {
         this.kinds = kinds;
@@ -65,7 +55,7 @@ final class FieldState {
                 slot.copy(body, saved);
                 if (slot.isReference()) {
                     values.add(slot.get(body));
-                    image(slot.get(body)).objects.stream()
+                    image(slot.get(body)).objects().stream()
                             .filter(this::isMutable)
                             .forEach(reached::add);
                 }
@@ -75,7 +65,7 @@ final class FieldState {
             Slot slot = field.slot;
             if (slot.isReference() && !reached.isEmpty() && !field.isIn(fields)) {
                 Image live = image(slot.get(body));
-                if (live.objects.stream().anyMatch(reached::contains)
+                if (live.objects().stream().anyMatch(reached::contains)
                         && ((values.contains(slot.get(body)) && field.isFixed())
                                 || live.matches(image(slot.get(saved))))) {
                     slot.copy(body, saved);
@@ -99,7 +89,7 @@ final class FieldState {
             }
             Image then = image(slot.get(saved));
             Image now = image(slot.get(body));
-            if (!now.matches(then) || !pairs.addAll(then.objects, now.objects)) {
+            if (!now.matches(then) || !pairs.addAll(then.objects(), now.objects())) {
                 changed.put(field, List.of(then, now));
             }
         }
@@ -123,7 +113,7 @@ final class FieldState {
                 slot.copy(restored, body);
                 if (images != null
                         && images.stream()
-                                .flatMap(image -> image.objects.stream())
+                                .flatMap(image -> image.objects().stream())
                                 .anyMatch(pairs::isLost)) {
                     replaced |= field.bit;
                 }
@@ -194,14 +184,7 @@ final class FieldState {
     }
 
     private Image image(@Nullable Object value) {
-        Out out = new Out();
-        GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {value});
-        try {
-            writer.writeValues("a field");
-            return new Image(out.toBytes(), writer.objects());
-        } catch (RefusedError | ConcurrentModificationException e) {
-            return new Image(null, writer.objects());
-        }
+        return Image.of(kinds, value);
     }
 
     private boolean isMutable(Object object) {

@@ -3,9 +3,13 @@ package dev.weft.values;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.ref.SoftReference;
+import java.util.Collections;
 import java.util.ConcurrentModificationException;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Values}. One instance serves one application. */
@@ -22,6 +26,7 @@ public final class ValueCodec implements Values {
     private static final int MAX_SIZE_HINT = 1 << 12;
 
     private final Kinds kinds;
+    private final Heap heap;
 
     /** The buffer of the last large save, which the next need not grow again. Whoever uses it takes it out. */
     private final AtomicReference<@Nullable SoftReference<Out>> spare = new AtomicReference<>();
@@ -45,6 +50,7 @@ public final class ValueCodec implements Values {
 
     public ValueCodec(ClassLoader loader, References references) {
         this.kinds = new Kinds(loader, references);
+        this.heap = new Heap(kinds);
     }
 
     @Override
@@ -115,5 +121,28 @@ public final class ValueCodec implements Values {
             }
         }
         return fields;
+    }
+
+    @Override
+    public Set<Object> parts(Object body) {
+        Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Slot slot : kinds.ofBody(body.getClass()).references) {
+            for (Object part : Image.of(kinds, slot.get(body)).objects()) {
+                if (!kinds.of(part.getClass()).is(Kind.IMMUTABLE)) {
+                    parts.add(part);
+                }
+            }
+        }
+        return parts;
+    }
+
+    @Override
+    public byte @Nullable [] image(Object value) {
+        return Image.of(kinds, value).bytes();
+    }
+
+    @Override
+    public int walk(Object root, int limit, Predicate<Object> enters) {
+        return heap.walk(root, limit, enters);
     }
 }

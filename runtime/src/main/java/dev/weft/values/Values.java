@@ -6,6 +6,8 @@ import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns application values into bytes and back. Safe for many threads. */
@@ -27,6 +29,18 @@ public interface Values {
 
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);
+
+    /** The objects in the body's state that can change, as a set by identity. */
+    Set<Object> parts(Object body);
+
+    /** Bytes that are equal as long as nothing in the value changes. Null if it cannot be written just now. */
+    byte @Nullable [] image(Object value);
+
+    /**
+     * Shows {@code enters} each object that the root leads to, short of shared objects, and goes on through those that it
+     * accepts. Returns the steps taken, about one for each object, which are over the limit if it gave up.
+     */
+    int walk(Object root, int limit, Predicate<Object> enters);
 
     /** What the codec must know of shared objects and threads, which travel by reference. */
     interface References {

@@ -7,20 +7,27 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Values kept beside objects for as long as those live. Safe for many threads. */
-final class WeakIdentityMap<V> {
+public final class WeakIdentityMap<V> {
     private final Map<Key, V> entries = new ConcurrentHashMap<>();
     private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
-    void put(Object owner, V value) {
+    public void put(Object owner, V value) {
         for (Object key = collected.poll(); key != null; key = collected.poll()) {
             entries.remove((Key) key);
         }
         entries.put(new Key(owner, collected), value);
     }
 
-    @Nullable
-    V get(Object owner) {
+    public @Nullable V get(Object owner) {
         return entries.get(new Key(owner, null));
+    }
+
+    public void remove(Object owner) {
+        entries.remove(new Key(owner, null));
+    }
+
+    public boolean isEmpty() {
+        return entries.isEmpty();
     }
 
     private static final class Key extends WeakReference<Object> {

@@ -8,8 +8,12 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.TimerTask;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
 final class CallSites {
@@ -35,8 +39,10 @@ final class CallSites {
             java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
             dev/weft/Weft""");
 
-    private static final Set<ClassDesc> TASKS =
-            Set.of(Names.desc(Runnable.class), Names.desc(Callable.class), Names.desc(Supplier.class));
+    static final Set<ClassDesc> TASKS = Stream.of(
+                    Runnable.class, Callable.class, Supplier.class, ForkJoinTask.class, TimerTask.class)
+            .map(Names::desc)
+            .collect(Collectors.toUnmodifiableSet());
 
     private CallSites() {}
 
@@ -59,6 +65,12 @@ final class CallSites {
         }
         if (spawns(site.owner.hierarchy, owner, name)) {
             site.hook("spawning");
+            if (type.parameterCount() == 0 && call.opcode() != Opcode.INVOKESTATIC) {
+                // A thread or a ForkJoinTask, which is its own task.
+                site.code.dup().dup();
+                site.hook("task");
+                site.code.pop();
+            }
         }
         if (takesTask(site.owner.hierarchy, owner, name)) {
             watchTask(site, call);
@@ -109,8 +121,8 @@ final class CallSites {
 
     private static boolean takesTask(Hierarchy hierarchy, String owner, String name) {
         return spawns(hierarchy, owner, name)
-                ? !hierarchy.isWoven(owner)
-                : owner.startsWith("java/lang/Thread") && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted"));
+                || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
+                        && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted")));
     }
 
     /** Passes the call's task, if it has one, through the hook. */

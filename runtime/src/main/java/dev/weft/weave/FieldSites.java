@@ -78,6 +78,11 @@ final class FieldSites {
         if (verdict == Glance.Verdict.LOOKUP && willHaveValue) {
             return mask;
         }
+        if (isPut(access) && !site.owner.hierarchy.isImmutable(access.typeSymbol())) {
+            // A local variable may still lead to the value after a release.
+            site.code.aload(site.frameSlot).loadConstant(mask);
+            site.hook("reached");
+        }
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(isPut(access) ? "written" : verdict == Glance.Verdict.HARMLESS ? "glanced" : "reached");
         return 0;
@@ -146,7 +151,13 @@ final class FieldSites {
         Label done = code.newLabel();
         TypeKind kind = TypeKind.from(field.type());
         int value = site.newLocal(kind);
-        code.storeLocal(kind, value).dup().loadConstant(mask);
+        code.storeLocal(kind, value);
+        if (!site.owner.hierarchy.isImmutable(field.type())) {
+            code.dup().loadConstant(mask);
+            site.hook("readsHere");
+            code.pop();
+        }
+        code.dup().loadConstant(mask);
         site.hook("writesHere");
         code.ifeq(elsewhere).loadLocal(kind, value).with(access).goto_(done).labelBinding(elsewhere);
         code.loadConstant(Operation.setterKey(field.owner(), field.name())).loadLocal(kind, value);

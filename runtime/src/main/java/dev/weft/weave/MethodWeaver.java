@@ -107,6 +107,7 @@ final class MethodWeaver {
         }
         BitSet polls = isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
+        StaticSites statics = new StaticSites(this);
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         StaticLeaks leaks = new StaticLeaks(this);
@@ -125,9 +126,11 @@ final class MethodWeaver {
                 hook("poll");
             }
             leaks.check(i);
+            statics.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }
+            statics.after(i);
         }
         monitors.end();
     }

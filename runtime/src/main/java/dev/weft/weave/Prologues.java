@@ -12,9 +12,12 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
 
 /** The start of an instance method that may belong to a shared object, which sends the call where it must run. */
 final class Prologues {
+    private static final Set<String> TASK_METHODS = Names.words("run call get compute");
+
     private Prologues() {}
 
     static void write(MethodWeaver site) {
@@ -23,11 +26,32 @@ final class Prologues {
                 || site.isNamed("finalize")) {
             return;
         }
+        if (isTask(site)) {
+            task(site);
+        }
         if (site.owner.shareable && !isDetachedLambda(site)) {
             method(site);
         } else if (site.owner.shareable || !site.owner.pathToOuter.isEmpty()) {
             companion(site);
         }
+    }
+
+    private static boolean isTask(MethodWeaver site) {
+        return site.method.methodTypeSymbol().parameterCount() == 0
+                && TASK_METHODS.contains(site.method.methodName().stringValue())
+                && !site.owner.shared
+                && site.owner.model.majorVersion() >= ClassFile.JAVA_7_VERSION
+                && CallSites.TASKS.stream()
+                        .anyMatch(task -> site.owner.hierarchy.isSubtype(site.owner.info.name(), Names.of(task)));
+    }
+
+    /** {@code if (isGiven(this)) return perform(this, this method);} */
+    private static void task(MethodWeaver site) {
+        Label here = site.code.newLabel();
+        site.code.aload(0);
+        site.hook("isGiven");
+        site.code.ifeq(here).aload(0).loadConstant(handle(site));
+        leave(site, "perform", here);
     }
 
     /** A lambda that only passes {@code this} around runs where it is called, so its arguments are not copied. */
@@ -78,20 +102,28 @@ final class Prologues {
         code.dup().astore(outer);
         site.hook("isOutside");
         code.ifeq(here).aload(outer);
-        code.loadConstant(MethodHandleDesc.ofMethod(
+        code.loadConstant(handle(site));
+        code.aload(0);
+        finish(site, "inside", here);
+    }
+
+    private static MethodHandleDesc handle(MethodWeaver site) {
+        return MethodHandleDesc.ofMethod(
                 site.owner.info.isInterface()
                         ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
                         : DirectMethodHandleDesc.Kind.SPECIAL,
                 site.owner.desc,
                 site.method.methodName().stringValue(),
-                site.method.methodTypeSymbol()));
-        code.aload(0);
-        finish(site, "inside", here);
+                site.method.methodTypeSymbol());
     }
 
     private static void finish(MethodWeaver site, String hook, Label here) {
+        Boxing.arguments(site.code, site.method.methodTypeSymbol());
+        leave(site, hook, here);
+    }
+
+    private static void leave(MethodWeaver site, String hook, Label here) {
         MethodTypeDesc type = site.method.methodTypeSymbol();
-        Boxing.arguments(site.code, type);
         site.hook(hook);
         Boxing.unbox(site.code, type.returnType());
         site.code.return_(TypeKind.from(type.returnType())).labelBinding(here);

@@ -7,14 +7,17 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** A part of an object's state that another thread or a static gets hold of. */
 public final class Escapes {
@@ -26,6 +29,251 @@ public final class Escapes {
     private static volatile List<Integer> latest = List.of();
 
     private Escapes() {}
+
+    static final class Gauge {
+        int level;
+    }
+
+    record Slot(Gauge gauge) {}
+
+    /** Keeps what it is given, in each of the ways in which helpers do. */
+    static final class Registry {
+        static final Registry INSTANCE = new Registry();
+
+        static final Map<String, Object> BY_KEY = new ConcurrentHashMap<>();
+        static final ThreadLocal<Object> LOCAL = new ThreadLocal<>();
+        static final Map<String, Gauge> PRESETS = new ConcurrentHashMap<>();
+
+        private final Map<String, Object> entries = new ConcurrentHashMap<>();
+
+        void keep(String key, Object value) {
+            entries.put(key, value);
+        }
+
+        Object find(String key) {
+            return entries.get(key);
+        }
+
+        static void remember(String key, Object value) {
+            BY_KEY.put(key, value);
+        }
+
+        static Object recall(String key) {
+            return BY_KEY.get(key);
+        }
+
+        static Gauge preset(String name) {
+            return PRESETS.computeIfAbsent(name, _ -> new Gauge());
+        }
+    }
+
+    @Shared
+    static class Meter {
+        private final Map<String, Gauge> gauges = new HashMap<>(Map.of("north", new Gauge()));
+        private final List<Integer> readings = new ArrayList<>();
+        private List<Integer> replaced = List.of();
+        private Gauge preset;
+
+        @Override
+        public synchronized String toString() {
+            return gauges.get("north").level + " " + readings + replaced + (preset == null ? 0 : preset.level);
+        }
+
+        synchronized void register(String key) {
+            Registry.remember(key, readings);
+            Registry.INSTANCE.keep(key, new Slot(gauges.get("north")));
+        }
+
+        void toAThreadLocal() {
+            Registry.LOCAL.set(gauges.get("north"));
+        }
+
+        /** Uses no field. */
+        @SuppressWarnings("unchecked")
+        synchronized void append(String key) {
+            ((List<Integer>) Registry.recall(key)).add(7);
+        }
+
+        synchronized void adopt(String name) {
+            preset = Registry.preset(name);
+        }
+
+        synchronized void turn() {
+            preset.level++;
+        }
+
+        void replace() {
+            List<Integer> next = new ArrayList<>();
+            synchronized (this) {
+                replaced = next;
+            }
+            next.add(1);
+        }
+
+        private Gauge north() {
+            return gauges.get("north");
+        }
+
+        private record Raise(Box go, Gauge gauge) implements Callable<Integer> {
+            @Override
+            public Integer call() throws InterruptedException {
+                go.awaitCount(1);
+                return ++gauge.level;
+            }
+        }
+
+        private static final class Raiser extends Thread {
+            private final Raise raise;
+
+            Raiser(Raise raise) {
+                this.raise = raise;
+            }
+
+            @Override
+            public void run() {
+                Run.thrownBy(raise::call);
+            }
+        }
+
+        void start(String how, Box go) {
+            Raise raise = new Raise(go, north());
+            Callable<?> join = switch (how) {
+                case "pool" -> POOL.submit(raise)::get;
+                case "weft" -> Weft.start(raise)::join;
+                case "future" -> {
+                    FutureTask<Integer> future = new FutureTask<>(raise);
+                    POOL.execute(future);
+                    yield future::get;
+                }
+                case "getter" -> POOL.submit(() -> go.awaitCount(1) + north().level++)::get;
+                default -> {
+                    Thread thread = new Raiser(raise);
+                    thread.start();
+                    yield () -> Run.thrownBy(thread::join);
+                }
+            };
+            JOINS.put(Weft.keyOf(this), join);
+        }
+
+        /** The worker never ends, and says nothing until it calls. */
+        void startWorker(Box go) {
+            Gauge gauge = north();
+            Thread.ofVirtual()
+                    .start(() -> Run.thrownBy(() -> {
+                        go.awaitCount(1);
+                        gauge.level++;
+                        go.add(1);
+                        new CountDownLatch(1).await();
+                    }));
+        }
+
+        void join() throws Exception {
+            JOINS.get(Weft.keyOf(this)).call();
+        }
+    }
+
+    /** Nothing uses the meter's fields after the change, so only that change's own save carries it to the next round. */
+    private static Object before(Run run, Run.Action change) throws Exception {
+        String before = run.get(Meter.class).toString();
+        change.run();
+        return before;
+    }
+
+    public static Object aListGoesToAStaticThroughAHelper(Run run) throws Exception {
+        return before(run, () -> {
+            run.get(Meter.class).register(run.key(0));
+            run.get(Meter.class).append(run.key(0));
+        });
+    }
+
+    public static Object anotherObjectChangesANestedPartThroughASingleton(Run run) throws Exception {
+        String key = run.key(0);
+        return before(run, () -> {
+            run.get(Meter.class).register(key);
+            run.box(0).call(() -> ((Slot) Registry.INSTANCE.find(key)).gauge().level++);
+        });
+    }
+
+    public static Object aPartGoesThroughAThreadLocal(Run run) throws Exception {
+        Meter meter = run.get(Meter.class);
+        return before(
+                run,
+                () -> run.box(0).call(() -> {
+                    meter.toAThreadLocal();
+                    return ((Gauge) Registry.LOCAL.get()).level++;
+                }));
+    }
+
+    public static Object aStaticsObjectBecomesState(Run run) throws Exception {
+        String name = run.key(0) + run.round();
+        return before(run, () -> {
+            run.get(Meter.class).adopt(name);
+            run.box(0).call(() -> Registry.preset(name).level += 5);
+        });
+    }
+
+    public static Object twoObjectsShareWhatNeverChanges(Run run) {
+        run.get(Meter.class, 0).adopt("fixed");
+        run.get(Meter.class, 3).adopt("fixed");
+        run.get(Meter.class, 3).replace();
+        return run.get(Meter.class, 3).toString();
+    }
+
+    @Differs({"RefusedError", "Gauge", "Registry.PRESETS", "Give each a copy"})
+    public static Object twoObjectsShareWhatChanges(Run run) {
+        run.get(Meter.class, 0).adopt("turned" + run.round());
+        run.get(Meter.class, 3).adopt("turned" + run.round());
+        run.get(Meter.class, 0).turn();
+        return run.get(Meter.class, 3).toString();
+    }
+
+    @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "moved or been deleted"})
+    public static Object aPartOutlivesItsObject(Run run) {
+        run.get(Meter.class).register(run.key(0));
+        Weft.delete(Meter.class, run.key(0));
+        run.get(Meter.class, 3).append(run.key(0));
+        return "changed";
+    }
+
+    public static Object aLocalLeadsToAnAssignedValueAfterTheRelease(Run run) throws Exception {
+        return before(run, run.get(Meter.class)::replace);
+    }
+
+    private static Object beforeATask(Run run, String how) throws Exception {
+        return before(run, () -> {
+            run.get(Meter.class).start(how, run.box(1));
+            run.box(1).add(1);
+            run.get(Meter.class).join();
+        });
+    }
+
+    public static Object aTaskClassInAPool(Run run) throws Exception {
+        return beforeATask(run, "pool");
+    }
+
+    public static Object aTaskClassOnALogicalThread(Run run) throws Exception {
+        return beforeATask(run, "weft");
+    }
+
+    public static Object aTaskClassInAFutureTask(Run run) throws Exception {
+        return beforeATask(run, "future");
+    }
+
+    public static Object aSubclassOfThread(Run run) throws Exception {
+        return beforeATask(run, "thread");
+    }
+
+    public static Object aTaskGetsAPartFromAGetter(Run run) throws Exception {
+        return beforeATask(run, "getter");
+    }
+
+    public static Object aWorkerThatNeverEnds(Run run) throws Exception {
+        return before(run, () -> {
+            run.get(Meter.class).startWorker(run.box(1));
+            run.box(1).add(1);
+            run.box(1).awaitCount(2);
+        });
+    }
 
     @Shared
     static class Lender {

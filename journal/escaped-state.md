@@ -1,0 +1,21 @@
+# Escaped state
+
+**Problem.** A frame saves the fields that it marks. A part of the state that a static or another thread holds can
+change with no mark. The first release refused direct flows within one method and wrapped lambdas, which left helpers,
+nested parts and task classes silently unsaved.
+
+**Options**, weighed on paper and not measured:
+
+- *Follow flows between methods in the weaver.* Virtual calls and containers make nearly everything a possible escape,
+  so any call of Jackson would be refused.
+- *A barrier on every write.* It costs all code, and cannot see into the JDK's collections.
+- *Refuse all sharing that a heap walk finds.* That refuses `this.tariff = Tariffs.lookup(name)`, which is ordinary and
+  harmless while nobody changes the tariff. The walk cannot tell it from a leak; only a later change can.
+- *Only sweep.* It covers every route, but a call could return before its write is saved.
+
+**Chosen.** Walk the heap from the statics that a call really used, and act on change rather than on sharing: save the
+owner, and refuse only when no save could be right. Tasks save at their own releases. A sweep is the net under both,
+and takes over the statics that are too large to walk in a call. A call that uses no mutable static pays two null checks.
+
+**Found on the way.** A field that was assigned and then released lost its mark, so a later change through a local
+variable (`items = list; release; list.add(x)`) was not saved. Assigning a mutable type now marks it as reached too.

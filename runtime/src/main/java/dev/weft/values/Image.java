@@ -1,0 +1,27 @@
+package dev.weft.values;
+
+import dev.weft.RefusedError;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A value written alone. It has no bytes if it cannot be written, and then only some of its objects. */
+@SuppressWarnings("ArrayRecordComponent") // compared only by matches
+record Image(byte @Nullable [] bytes, List<Object> objects) {
+    static Image of(Kinds kinds, @Nullable Object value) {
+        Out out = new Out();
+        GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {value});
+        try {
+            writer.writeValues("a field");
+            return new Image(out.toBytes(), writer.objects());
+        } catch (RefusedError | ConcurrentModificationException e) {
+            return new Image(null, writer.objects());
+        }
+    }
+
+    boolean matches(Image other) {
+        return bytes != null && Arrays.equals(bytes, other.bytes);
+    }
+}

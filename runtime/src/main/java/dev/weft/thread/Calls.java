@@ -9,7 +9,6 @@ import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -22,11 +21,6 @@ final class Calls {
 
     /** Outstanding calls, by callee. */
     private final Long2IntOpenHashMap outstanding = new Long2IntOpenHashMap();
-
-    /** A call that had to look for an owner before it left, and so has only part of its patience for that owner. */
-    private record Late(Strand strand, Strand.Outcall call, long sentNanos, long dueNanos) {}
-
-    private final List<Late> late = new ArrayList<>();
 
     /** Origins that have just been told to hold back. */
     private final LongOpenHashSet warned = new LongOpenHashSet();
@@ -77,22 +71,30 @@ final class Calls {
             call = new Strand.Outcall(target, strand.outcall, strand.footprint.size(), route.op == Op.ENTER);
             strand.outcall = call;
             count(target, 1);
-            if (route.delayMillis() > 0) {
-                late.add(new Late(strand, call, site.loop.nanoTime(), route.dueNanos()));
-            }
             site.ledger.gossip(target);
             site.send(
                     target,
                     new Call(
                             strand.id,
                             strand.depth,
-                            route.delayMillis(),
+                            site.deadlines.leaving(strand, call, route),
                             strand.footprint,
                             strand.depart(),
                             route.op,
                             route.ref,
                             payload));
         }
+        Reply reply = awaitReply(strand, route, call, size);
+        if (call.timed) {
+            strand.resume(); // the wait for the callee's saves counts too
+            call.timed = false;
+        }
+        return reply;
+    }
+
+    /** {@code size} is the footprint's from before the call. */
+    private Reply awaitReply(Strand strand, Route route, Strand.Outcall call, int size) {
+        long target = call.target;
         boolean entered = false;
         try {
             while (true) {
@@ -149,6 +151,9 @@ final class Calls {
         strand.incoming = call;
         strand.caller = from;
         strand.calledNanos = site.loop.nanoTime();
+        if (call.delayMillis() > 0) {
+            site.deadlines.arrived(strand, from);
+        }
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
         strand.arrive(call.baggage());
@@ -237,25 +242,13 @@ final class Calls {
         return false;
     }
 
-    private boolean isSettled(Late entry) {
-        long now = site.loop.nanoTime();
-        long overdue = now - entry.dueNanos;
-        if (entry.call.reply != null || entry.strand.death != null || overdue > Limits.PATIENCE_NANOS) {
-            return true;
-        }
-        long silence = site.links.silenceNanos(entry.call.target);
-        if (overdue > 0 && silence > 0 && silence > now - entry.sentNanos - Limits.TICK_NANOS) {
-            site.fence.kill(entry.strand, site.nameOf(entry.call.target) + " does not answer a call delayed for 4 s");
-        }
-        return false;
-    }
-
     /** A caller's error does not wait for an eviction; only its locks do. */
     void tick() {
-        late.removeIf(this::isSettled);
         outstanding.values().removeIf((int count) -> count == 0);
         for (long callee : outstanding.keySet().toLongArray()) {
-            if (site.links.silenceNanos(callee) > Limits.PATIENCE_NANOS) {
+            long silence = site.links.silenceNanos(callee);
+            site.deadlines.waited(silence);
+            if (silence > Limits.PATIENCE_NANOS) {
                 String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over 4 s";
                 for (Strand strand : List.copyOf(site.strands.values())) {
                     for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {

@@ -38,6 +38,7 @@ sealed interface Message extends Writable {
             case 14 -> new Overloaded();
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
+            case 17 -> new Underway(ThreadId.read(in));
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -68,6 +69,14 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             out.u8(14);
+        }
+    }
+
+    /** To the caller of a timed call: what takes time now is the application. See {@link Deadlines}. */
+    record Underway(ThreadId thread) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(17));
         }
     }
 

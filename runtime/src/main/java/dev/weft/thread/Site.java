@@ -24,6 +24,7 @@ import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
 import dev.weft.thread.Message.TellSaved;
+import dev.weft.thread.Message.Underway;
 import dev.weft.thread.Message.Unjoin;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -62,6 +63,7 @@ final class Site {
     final Cells cells;
     final Loans loans;
     final Ledger ledger;
+    final Deadlines deadlines;
 
     private final @Nullable Shards shards;
     private Set<Strand> stalled = new LinkedHashSet<>();
@@ -82,6 +84,7 @@ final class Site {
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
+        this.deadlines = new Deadlines(this);
         causality.viewChanged(view());
         loop.schedule(Limits.TICK_NANOS, this::tick);
         fence.viewChanged(view());
@@ -150,6 +153,7 @@ final class Site {
         switch (message) {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
+            case Underway underway -> deadlines.told(from, underway);
             case Overloaded _ -> origin.holdBack();
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
@@ -178,6 +182,10 @@ final class Site {
     /** Has the strand woken at the next change of view, service or lease, and at the next tick. */
     void stall(Strand strand) {
         stalled.add(strand);
+    }
+
+    boolean isStalled(Strand strand) {
+        return stalled.contains(strand);
     }
 
     void wakeStalled() {
@@ -215,6 +223,7 @@ final class Site {
         }
         setLapsed(!membership.leased());
         calls.tick();
+        deadlines.tick();
         ledger.tick();
         loans.retry();
         origin.tick();

@@ -32,6 +32,9 @@ final class Strand implements Loop.Gate {
         @Nullable
         Reply reply;
 
+        /** See {@link Deadlines}. The strand's own thread clears it without the lock. */
+        boolean timed;
+
         Outcall(long target, @Nullable Outcall outer, int footprint, boolean enters) {
             this.enters = enters;
             this.target = target;

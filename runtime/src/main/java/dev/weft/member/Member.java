@@ -20,6 +20,7 @@ import dev.weft.replication.Shards;
 import dev.weft.replication.StoredMemory;
 import dev.weft.store.LogStore;
 import dev.weft.thread.Census;
+import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.weave.AppLoader;
 import java.io.IOException;
@@ -72,7 +73,8 @@ public final class Member implements AutoCloseable {
         InspectionDesk desk = new InspectionDesk(network, membership::self);
         Links links = new ReliableLinks(desk, loop, membership);
         Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);
-        threads = new ThreadRuntime(loop, links, membership, shards, app.loader(), runtime -> {
+        MonitorNames names = new MonitorNames(options.config().credentials().secret());
+        threads = new ThreadRuntime(loop, links, membership, shards, names, app.loader(), runtime -> {
             space = new ObjectSpace(app, runtime, options.name());
             space.install();
             return space.application();

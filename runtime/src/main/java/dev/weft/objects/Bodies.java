@@ -2,10 +2,13 @@ package dev.weft.objects;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import dev.weft.spi.Backends;
 import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
+import dev.weft.values.JdkLocks;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
 import java.util.function.Consumer;
@@ -90,6 +93,9 @@ final class Bodies implements Application {
             }
             return messages.returned(result, operation.resultName);
         } catch (Throwable thrown) {
+            if (thrown instanceof ThreadFailedError failed && frame.isDead()) {
+                throw failed; // a dead thread sends no reply, and thousands die at once
+            }
             return failure(thrown);
         } finally {
             identity.left();
@@ -137,6 +143,11 @@ final class Bodies implements Application {
             space.sweeper.keep(identity);
         }
         return true;
+    }
+
+    @Override
+    public void abandon(Object body, ThreadId thread) {
+        Identity.require(body).takeHolds(thread).forEach(hold -> JdkLocks.unlockFor(hold.thread(), hold.lock()));
     }
 
     private static byte[] noted(Object body, byte[] state) {

@@ -1,8 +1,13 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +41,11 @@ public final class Identity {
     /** Null while only frames can change the state. */
     volatile @Nullable Loose loose;
 
-    /** Holds of ReentrantLocks that were taken in this body's frames. Changed under this object's monitor. */
-    private volatile int locks;
+    /** One hold of a {@link Lock}. */
+    record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {}
+
+    /** Those that were taken in this body's frames; null for none. Changed under this object's monitor. */
+    private volatile @Nullable List<Hold> holds;
 
     Identity(SharedType type, Ref ref) {
         this.type = type;
@@ -95,12 +103,32 @@ public final class Identity {
         return spawned || (known != null && known.mustStay()) || type.hasUnsavedState(Escapes.body(this));
     }
 
-    synchronized void countLocks(int change) {
-        locks += change;
+    synchronized void locked(Hold hold) {
+        List<Hold> all = Objects.requireNonNullElseGet(holds, ArrayList::new);
+        all.add(hold);
+        holds = all;
+    }
+
+    /** A lock that has no owner may be unlocked by any thread, and a read view may be a new object each time. */
+    synchronized void unlocked(Hold hold) {
+        List<Hold> all = holds;
+        if (all != null) {
+            int index = all.lastIndexOf(hold);
+            all.remove(index < 0 ? all.size() - 1 : index);
+            holds = all.isEmpty() ? null : all;
+        }
     }
 
     boolean holdsLocks() {
-        return locks > 0;
+        return holds != null;
+    }
+
+    /** Forgets the thread's holds, and returns them. */
+    synchronized List<Hold> takeHolds(ThreadId holder) {
+        List<Hold> all = Objects.requireNonNullElse(holds, List.of());
+        List<Hold> own = all.stream().filter(hold -> holder.equals(hold.holder)).toList();
+        own.forEach(this::unlocked);
+        return own;
     }
 
     @Override

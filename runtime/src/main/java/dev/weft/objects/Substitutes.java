@@ -149,7 +149,13 @@ public final class Substitutes {
     private static void count(Lock lock, int change) {
         Frame frame = ObjectSpace.frame();
         if (change != 0 && frame != null && Identity.of(lock) == null) {
-            Identity.require(frame.body()).countLocks(change);
+            Identity identity = Identity.require(frame.body());
+            Identity.Hold hold = new Identity.Hold(lock, frame.thread(), Thread.currentThread());
+            if (change > 0) {
+                identity.locked(hold);
+            } else {
+                identity.unlocked(hold);
+            }
             threads().pin(change);
         }
     }

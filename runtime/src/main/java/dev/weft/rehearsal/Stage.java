@@ -11,6 +11,7 @@ import dev.weft.objects.AppCode;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.placement.ShardMap;
 import dev.weft.spi.Backend;
+import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.Threads;
 import dev.weft.wire.In;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster of one node and one client, in memory, in which nothing fails. */
 final class Stage implements AutoCloseable {
+    private static final MonitorNames NAMES = new MonitorNames(new byte[0]);
     private static final Part NODE = new Part(1, "node", "stage", true, new Address("stage", 1));
     private static final Part CLIENT = new Part(2, "client", "stage", false, new Address("stage", 2));
 
@@ -44,11 +46,12 @@ final class Stage implements AutoCloseable {
         try (var _ = loop.lock()) {
             Seat nodeSeat = new Seat(NODE.incarnation);
             Seat clientSeat = new Seat(CLIENT.incarnation);
-            node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), code.loader(), runtime -> {
+            node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), NAMES, code.loader(), runtime -> {
                 space = new ObjectSpace(code, runtime, NODE.name);
                 return space.application();
             });
-            client = new ThreadRuntime(loop, clientSeat, clientSeat, null, code.loader(), _ -> space().application());
+            client = new ThreadRuntime(
+                    loop, clientSeat, clientSeat, null, NAMES, code.loader(), _ -> space().application());
             nodeSeat.listeners.forEach(Membership.Listener::joined);
             clientSeat.listeners.forEach(Membership.Listener::joined);
         }

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import java.util.function.Consumer;
 
 /**
@@ -46,4 +47,10 @@ public interface Application {
 
     /** Whether an idle body must stay in the heap, because it has something that {@link #load} would not bring back. */
     boolean mustStay(Object body);
+
+    /**
+     * The thread has ended or is fenced, and the body is given up. Unlocks the locks that it left held there, which
+     * threads that are blocked in the JDK need before they can fail. Runs under the lock, and no application code.
+     */
+    default void abandon(Object body, ThreadId thread) {}
 }

@@ -113,7 +113,7 @@ final class Calls {
                 count(target, -1);
                 strand.incoming = null;
                 if (entered) {
-                    strand.footprint.push(target, route.ref.hash());
+                    strand.footprint.push(target, strand.nameOf(route.ref));
                 }
             }
         }

@@ -88,6 +88,9 @@ final class Cells {
         for (Cell cell : cells == null ? Set.<Cell>of() : cells) {
             if (strand.pins > 0) {
                 discard(cell, "thread " + strand.id + " ended holding a lock inside " + cell.ref);
+                if (cell.body != null) {
+                    site.app.abandon(cell.body, strand.id);
+                }
             }
             leave(cell);
         }

@@ -232,7 +232,7 @@ final class Fence {
     }
 
     boolean isStuckIn(Ref ref) {
-        return !stuckMonitors.isEmpty() && stuckMonitors.contains(ref.hash());
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.runtime.monitorNames.of(ref));
     }
 
     /** The member's locks may have moved already, so its threads get no grace inside them. */

@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.model.Ref;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -12,7 +11,7 @@ import java.util.Set;
 /**
  * Where a thread has frames and which monitors it holds: a stack, since Java nests both. Each call carries it.
  *
- * <p>An entry is an incarnation with a monitor's hash, or with 0 for a frame on a member that no earlier entry names.
+ * <p>An entry is an incarnation with a monitor's {@linkplain MonitorNames name}, or with 0 for a frame on a member that no earlier entry names.
  * Each re-entry pushes an entry, so it needs no message. What a member remembers while the head is elsewhere is always
  * a prefix of the true stack, so it never blames an eviction that the thread has left behind.
  */
@@ -80,18 +79,18 @@ final class Footprint implements Writable {
     }
 
     /** The incarnation on which the thread holds the monitor, or 0. */
-    long holder(Ref ref) {
-        int index = find(ref, size);
+    long holder(long monitor) {
+        int index = find(monitor, size);
         return index < 0 ? 0 : member(index);
     }
 
-    boolean holdsTwice(Ref ref) {
-        return find(ref, Math.max(0, find(ref, size))) >= 0;
+    boolean holdsTwice(long monitor) {
+        return find(monitor, Math.max(0, find(monitor, size))) >= 0;
     }
 
     /** Takes off the newest hold of the monitor, if there is one. */
-    void pop(Ref ref) {
-        int index = find(ref, size);
+    void pop(long monitor) {
+        int index = find(monitor, size);
         if (index >= 0) {
             size--;
             System.arraycopy(entries, 2 * index + 2, entries, 2 * index, 2 * (size - index));
@@ -108,9 +107,9 @@ final class Footprint implements Writable {
         return List.copyOf(monitors);
     }
 
-    private int find(Ref ref, int below) {
+    private int find(long monitor, int below) {
         int index = below - 1;
-        while (index >= 0 && monitor(index) != ref.hash()) {
+        while (index >= 0 && monitor(index) != monitor) {
             index--;
         }
         return index;

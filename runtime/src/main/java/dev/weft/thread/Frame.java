@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,12 @@ public final class Frame {
     }
 
     public boolean isDead() {
-        return strand.death != null;
+        return strand != null && strand.death != null;
+    }
+
+    /** Null in a frame that belongs to no runtime. */
+    public @Nullable ThreadId thread() {
+        return strand == null ? null : strand.id;
     }
 
     public Object body() {

@@ -70,7 +70,7 @@ final class Route {
         }
         shard = op.isForShard() ? Integer.parseInt(ref.key()) : ref.shard(map.count());
         if (!op.isForShard()) {
-            long holder = strand.footprint.holder(ref);
+            long holder = strand.holder(ref);
             if (holder != 0 && holder != site.self) {
                 return holder;
             }

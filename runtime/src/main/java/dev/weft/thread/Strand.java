@@ -238,9 +238,19 @@ final class Strand implements Loop.Gate {
         }
     }
 
+    /** The monitor's name in the footprint. */
+    long nameOf(Ref ref) {
+        return site.runtime.monitorNames.of(ref);
+    }
+
+    /** The incarnation on which the thread holds the monitor, or 0. */
+    long holder(Ref ref) {
+        return footprint.size() == 0 ? 0 : footprint.holder(nameOf(ref));
+    }
+
     /** Leaves a hold, and the entry that a remote block made for this member when it took the monitor. */
     void popHold(Ref ref) {
-        footprint.pop(ref);
+        footprint.pop(nameOf(ref));
         int top = footprint.size() - 1;
         if (top >= (outcall == null ? 0 : outcall.footprint)
                 && footprint.member(top) == site.self

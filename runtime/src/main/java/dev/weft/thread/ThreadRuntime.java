@@ -32,6 +32,8 @@ public final class ThreadRuntime implements Threads {
     /** A chain that stays on one node never parks, so it yields this often to move its frames off the carrier. */
     private static final int CALLS_BEFORE_YIELD = 64;
 
+    final MonitorNames monitorNames;
+
     private final Loop loop;
     private final Membership membership;
     private final ClassLoader loader;
@@ -55,8 +57,10 @@ public final class ThreadRuntime implements Threads {
             Links links,
             Membership membership,
             @Nullable Shards shards,
+            MonitorNames monitorNames,
             ClassLoader loader,
             Function<Threads, Application> application) {
+        this.monitorNames = monitorNames;
         this.loop = loop;
         this.membership = membership;
         this.loader = loader;
@@ -265,11 +269,11 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void enter(Ref ref) {
         Strand strand = strand();
-        long holder = strand.footprint.holder(ref);
+        long holder = strand.holder(ref);
         if (holder != 0) {
             try (var _ = loop.lock()) {
                 strand.checkAlive();
-                strand.footprint.push(holder, ref.hash());
+                strand.footprint.push(holder, strand.nameOf(ref));
                 return;
             }
         }
@@ -291,7 +295,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void exit(Ref ref) {
         Strand strand = Objects.requireNonNull(strands.get());
-        if (strand.death != null || strand.footprint.holdsTwice(ref)) {
+        if (strand.death != null || strand.footprint.holdsTwice(strand.nameOf(ref))) {
             try (var _ = loop.lock()) {
                 strand.popHold(ref);
                 strand.checkAlive();
@@ -337,7 +341,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public boolean holds(Ref ref) {
         Strand strand = strands.get();
-        return strand != null && strand.footprint.holder(ref) != 0;
+        return strand != null && strand.holder(ref) != 0;
     }
 
     @Override
@@ -347,7 +351,7 @@ public final class ThreadRuntime implements Threads {
     }
 
     private static Strand requireHold(Strand strand, Ref ref) {
-        if (strand.footprint.holder(ref) == 0) {
+        if (strand.holder(ref) == 0) {
             throw new IllegalMonitorStateException("current thread is not owner");
         }
         return strand;

@@ -104,7 +104,7 @@ final class CallSites {
         }
     }
 
-    private static boolean blocks(String owner, String name) {
+    static boolean blocks(String owner, String name) {
         return BLOCKING.contains(name)
                 ? owner.startsWith("java/util/concurrent/") || owner.equals("java/lang/Thread")
                 : (name.equals("wait") && owner.equals(Names.OBJECT))

@@ -108,6 +108,7 @@ final class MethodWeaver {
         BitSet polls = isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
         StaticSites statics = new StaticSites(this);
+        InterruptSites interrupts = new InterruptSites(this);
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         StaticLeaks leaks = new StaticLeaks(this);
@@ -127,9 +128,11 @@ final class MethodWeaver {
             }
             leaks.check(i);
             statics.before(i);
+            interrupts.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }
+            interrupts.after(i);
             statics.after(i);
         }
         monitors.end();

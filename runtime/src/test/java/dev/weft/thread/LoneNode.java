@@ -85,7 +85,13 @@ final class LoneNode implements AutoCloseable {
         });
         try (var _ = loop.lock()) {
             ThreadRuntime runtime = new ThreadRuntime(
-                    loop, links, membership, shards(), getClass().getClassLoader(), _ -> application());
+                    loop,
+                    links,
+                    membership,
+                    shards(),
+                    new MonitorNames(new byte[0]),
+                    getClass().getClassLoader(),
+                    _ -> application());
             listeners.forEach(Membership.Listener::joined);
             threads = runtime;
             site = Objects.requireNonNull(runtime.site());

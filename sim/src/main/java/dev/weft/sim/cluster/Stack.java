@@ -12,6 +12,7 @@ import dev.weft.sim.world.Host;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.store.Store;
 import dev.weft.thread.Application;
+import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,14 @@ public final class Stack {
                 ? null
                 : new WatchedShards(new Replicator(process, links, membership, store, memory));
         application = applications.apply(this);
-        threads = new ThreadRuntime(process, links, membership, shards, Stack.class.getClassLoader(), _ -> application);
+        threads = new ThreadRuntime(
+                process,
+                links,
+                membership,
+                shards,
+                new MonitorNames(new byte[0]),
+                Stack.class.getClassLoader(),
+                _ -> application);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.model.Ref;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Promises;
@@ -217,5 +218,25 @@ public final class Monitors {
             box.add(token - last);
             return token > last;
         }
+    }
+
+    /** The two keys have one 64-bit {@code Ref.hash}, which anybody can work out. */
+    public static Object keysWithOneHashHaveTwoMonitors(Run run) throws Exception {
+        Box one = Weft.get(Box.class, "-----collideswiththis");
+        Box other = Weft.get(Box.class, "-----VLeZBhYcK0ntRg3p");
+        if (hashOf(one) != hashOf(other)) {
+            throw new AssertionError("the keys no longer collide");
+        }
+        synchronized (one) {
+            boolean before = Thread.holdsLock(other);
+            synchronized (other) {
+                other.notifyAll();
+                return List.of(before, other.add(1));
+            }
+        }
+    }
+
+    private static long hashOf(Box box) {
+        return Ref.of(Box.class.getName(), Weft.keyOf(box)).hash();
     }
 }

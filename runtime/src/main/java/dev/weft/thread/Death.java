@@ -1,7 +1,9 @@
 package dev.weft.thread;
 
+import dev.weft.ThreadFailedError;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one member knows of a thread's death; see {@link Fence}. */
 final class Death {
@@ -22,6 +24,9 @@ final class Death {
 
     boolean requested;
 
+    /** The epoch whose evicted members have been taken off the lists below. */
+    long prunedAt;
+
     /** The barrier under way lets another node serve an object that the thread was in, so it must cover this death. */
     boolean holdsUpBarrier;
 
@@ -38,6 +43,13 @@ final class Death {
 
     /** The thread has had its error. Written by its own Java thread. */
     volatile boolean thrown;
+
+    /**
+     * The error that is unwinding the thread. The runtime throws it again on the way out, since stack traces are most of
+     * what a death costs. Each new operation clears it: a resource's {@code close} must not throw what is already thrown.
+     */
+    @Nullable
+    ThreadFailedError error;
 
     /** The thread is inside a monitor that is not, or may no longer be, its own. */
     volatile boolean skipHandlers;

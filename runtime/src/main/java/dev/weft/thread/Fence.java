@@ -41,11 +41,11 @@ final class Fence {
     private static final long CHECK_NANOS = 2 * Limits.MILLI;
     private static final long WAITING_CHECK_NANOS = 50 * Limits.MILLI;
 
-    /** A check looks at every dead thread. The pause after it grows with them, or thousands would get no time to unwind. */
-    private static final long PAUSE_NANOS_PER_DEAD = 10_000;
+    /** A check polls the threads that still unwind. The pause after it grows with them, or they would get no time to. */
+    private static final long PAUSE_NANOS_PER_DEAD = 4_000;
 
     /** Cold code on a busy core is slower than that, so the pause is also this many times as long as the last check. */
-    private static final int PAUSE_PER_CHECK = 8;
+    private static final int PAUSE_PER_CHECK = 12;
 
     /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
     private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
@@ -58,13 +58,21 @@ final class Fence {
 
     private final Site site;
 
-    /** Dead and not yet fenced. */
-    private final Set<Strand> dead = new LinkedHashSet<>();
+    /** The dead that are not yet fenced are in one of these. Only a message or a view can move on those that rest. */
+    private final Set<Strand> watched = new LinkedHashSet<>();
 
+    private final Set<Strand> resting = new LinkedHashSet<>();
+
+    /** Those that rest and keep this member from reporting. */
+    private final Set<Strand> unaccounted = new HashSet<>();
+
+    private final Casualties casualties;
     private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
     private final Set<ThreadId> stuckThreads = new HashSet<>();
-    private long scannedEpoch = -1;
+    private List<View.Stuck> stuckInView = List.of();
+    private long fenceEpoch = -1;
+    private long stableEpoch;
     private long reportedEpoch = -1;
     private List<View.Stuck> reportedStuck = List.of();
     private Loop.@Nullable Timer timer;
@@ -74,6 +82,7 @@ final class Fence {
 
     Fence(Site site) {
         this.site = site;
+        casualties = new Casualties(site);
     }
 
     /** Gives up on the thread for a reason that no view shows yet. */
@@ -101,7 +110,6 @@ final class Fence {
             death = new Death(reason, site.loop.nanoTime(), strand.footprint.monitors());
             strand.death = death;
             LOG.debug("thread {} failed: {}", strand.id, reason);
-            dead.add(strand);
             tellOthers(strand, death, listed);
             death.after = site.view().fenceEpoch();
             site.interrupts.arrived(strand);
@@ -112,7 +120,7 @@ final class Fence {
         if (listed && death.epoch == 0) {
             death.epoch = site.view().fenceEpoch();
         }
-        checkSoon();
+        watch(strand);
         return death;
     }
 
@@ -152,14 +160,16 @@ final class Fence {
 
     void confirmed(long from, Stopped message) {
         Strand strand = site.strands.get(message.thread());
-        Death death = strand == null ? null : strand.death;
-        if (death != null) {
+        if (strand != null && strand.death != null) {
+            Death death = strand.death;
             death.unconfirmed.rem(from);
             death.stuckAt.rem(from);
             if (message.stuck()) {
                 death.stuckAt.add(from);
             }
-            checkSoon();
+            if (death.unconfirmed.isEmpty()) {
+                watch(strand);
+            }
         }
     }
 
@@ -168,44 +178,45 @@ final class Fence {
         while (!condemnedAt.isEmpty() && now - condemnedAt.firstEntry().getValue() > REMEMBER_NANOS) {
             condemnedAt.pollFirstEntry();
         }
-        view.condemned().forEach((thread, reason) -> {
-            condemnedAt.putLast(thread, now);
-            Strand strand = site.strands.get(thread);
-            if (strand != null) {
-                die(strand, reason, true);
-            }
-        });
-        if (view.fenceEpoch() != scannedEpoch) {
-            scannedEpoch = view.fenceEpoch();
-            for (Strand strand : List.copyOf(site.strands.values())) {
-                long gone = goneFrom(strand);
-                if (gone != 0) {
-                    die(strand, view.describeGone(gone), true);
-                } else if (strand.head) {
-                    checkAnchors(strand);
+        boolean fenced = view.fenceEpoch() != fenceEpoch;
+        boolean moved = fenced || view.stableEpoch() != stableEpoch || casualties.anyGone();
+        if (fenced) {
+            view.condemned().forEach((thread, reason) -> {
+                condemnedAt.putLast(thread, now);
+                Strand strand = site.strands.get(thread);
+                if (strand != null) {
+                    die(strand, reason, true);
                 }
+            });
+        }
+        fenceEpoch = view.fenceEpoch();
+        stableEpoch = view.stableEpoch();
+        casualties.viewChanged(view, fenced);
+        if (!view.stuck().equals(stuckInView)) {
+            moved = true;
+            stuckInView = view.stuck();
+            stuckMonitors.clear();
+            stuckThreads.clear();
+            for (View.Stuck stuck : stuckInView) {
+                stuckMonitors.addAll(stuck.monitors());
+                stuckThreads.add(stuck.thread());
             }
         }
-        stuckMonitors.clear();
-        stuckThreads.clear();
-        for (View.Stuck stuck : view.stuck()) {
-            stuckMonitors.addAll(stuck.monitors());
-            stuckThreads.add(stuck.thread());
-        }
-        if (pauseNanos() < CHECK_NANOS) {
-            check();
-        } else {
-            checkSoon();
+        if (moved) {
+            watched.addAll(resting);
+            resting.clear();
+            unaccounted.clear();
+            if (pauseNanos() < CHECK_NANOS) {
+                check();
+            } else {
+                checkSoon();
+            }
         }
     }
 
-    private long goneFrom(Strand strand) {
-        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
-            if ((call.reply == null || call.enters) && site.isGone(call.target)) {
-                return call.target;
-            }
-        }
-        return goneFrom(strand.footprint);
+    /** The view shows that a member that the thread needs is gone. */
+    void lost(Strand strand, long member) {
+        die(strand, site.view().describeGone(member), true);
     }
 
     /** An evicted member that the footprint names, or 0. */
@@ -242,7 +253,7 @@ final class Fence {
         }
     }
 
-    private void checkSoon() {
+    void checkSoon() {
         if (!checkIsNear) {
             scheduleCheck(CHECK_NANOS);
         }
@@ -260,67 +271,97 @@ final class Fence {
     }
 
     private long pauseNanos() {
-        return Math.min(
-                Math.max(dead.size() * PAUSE_NANOS_PER_DEAD, dead.isEmpty() ? 0 : lastCheckNanos * PAUSE_PER_CHECK),
-                Limits.TICK_NANOS);
+        long measured = watched.isEmpty() ? 0 : lastCheckNanos * PAUSE_PER_CHECK;
+        return Math.min(Math.max(watched.size() * PAUSE_NANOS_PER_DEAD, measured), Limits.TICK_NANOS);
+    }
+
+    /** What one check has found among the watched threads. */
+    private static final class Findings {
+        private final List<View.Stuck> stuck = new ArrayList<>();
+        private boolean allAccounted = true;
+        private boolean anyRuns;
+        private boolean anyUnwinds;
     }
 
     private void check() {
-        View view = site.view();
         long now = site.loop.nanoTime();
-        long stuckNanos = Math.min(Limits.STUCK_NANOS + dead.size() * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
-        boolean mayReport = true;
-        boolean anyRuns = false;
-        boolean anyUnwinds = false;
-        List<View.Stuck> stuck = new ArrayList<>();
-        for (Strand strand : List.copyOf(dead)) {
-            Death death = Objects.requireNonNull(strand.death);
-            boolean inside = strand.isInside();
-            boolean overdue = now - death.atNanos > stuckNanos;
-            boolean runs = inside || (strand.life != null && strand.life.runsOn());
-            if (strand.life != null && (!runs || now - death.atNanos > Limits.GRACE_NANOS)) {
-                site.origin.failed(strand);
+        int dead = watched.size() + resting.size();
+        long stuckNanos = Math.min(Limits.STUCK_NANOS + dead * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
+        Findings found = new Findings();
+        for (Strand strand : List.copyOf(watched)) {
+            // One that is blocked in the runtime only waits for its turn. It is listed just so that the barrier can
+            // end.
+            review(strand, now, strand.isBlocked() ? LONGEST_STUCK_NANOS : stuckNanos, found);
+        }
+        site.rollbacks.wipeStains();
+        setAttention(found.anyRuns);
+        lastCheckNanos = site.loop.nanoTime() - now;
+        if (found.allAccounted && unaccounted.isEmpty() && casualties.areAllFound() && site.expelled() == null) {
+            report(site.view().fenceEpoch(), found.stuck);
+        }
+        if (!watched.isEmpty() && !checkIsNear) {
+            scheduleCheck(found.anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
+        }
+    }
+
+    private void review(Strand strand, long now, long stuckNanos, Findings found) {
+        Death death = Objects.requireNonNull(strand.death);
+        View view = site.view();
+        boolean inside = strand.isInside();
+        boolean overdue = now - death.atNanos > stuckNanos;
+        boolean graceOver = now - death.atNanos > Limits.GRACE_NANOS;
+        boolean runs = inside || (strand.life != null && strand.life.runsOn());
+        if (strand.life != null && (!runs || graceOver)) {
+            site.origin.failed(strand);
+        }
+        if (runs && graceOver) {
+            kick(strand, death);
+        }
+        found.anyRuns |= runs;
+        found.anyUnwinds |= inside && !overdue;
+        if (!inside) {
+            stopped(strand, death);
+        } else if (overdue) {
+            for (; death.toldStuck < death.askers.size(); death.toldStuck++) {
+                site.send(death.askers.getLong(death.toldStuck), new Stopped(strand.id, true));
             }
-            if (runs && now - death.atNanos > Limits.GRACE_NANOS) {
-                kick(strand, death);
-            }
-            anyRuns |= runs;
-            anyUnwinds |= inside && !overdue;
-            if (!inside) {
-                stopped(strand, death);
-            } else if (overdue) {
-                for (; death.toldStuck < death.askers.size(); death.toldStuck++) {
-                    site.send(death.askers.getLong(death.toldStuck), new Stopped(strand.id, true));
-                }
-            }
+        }
+        if (death.prunedAt != view.epoch()) {
+            death.prunedAt = view.epoch();
             death.unconfirmed.removeIf((long member) -> site.isGone(member));
             death.stuckAt.removeIf((long member) -> site.isGone(member));
-            if (view.stableEpoch() >= death.after) {
-                request(strand, death);
+        }
+        if (view.stableEpoch() >= death.after) {
+            request(strand, death);
+        }
+        boolean counts = death.epoch != 0 || death.holdsUpBarrier || site.expelled() != null;
+        boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
+        found.allAccounted &= accounted || !counts;
+        if (inside || !death.stuckAt.isEmpty()) {
+            if (accounted) {
+                found.stuck.add(new View.Stuck(strand.id, death.monitors));
             }
-            if (death.epoch == 0 && !death.holdsUpBarrier && site.expelled() == null) {
-                continue;
+        } else if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
+            site.strands.remove(strand.id, strand);
+            site.rollbacks.fenced(strand);
+            if (!runs) {
+                watched.remove(strand);
             }
-            boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
-            mayReport &= accounted;
-            if (inside || !death.stuckAt.isEmpty()) {
-                stuck.add(new View.Stuck(strand.id, death.monitors));
-            } else if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
-                site.strands.remove(strand.id, strand);
-                site.rollbacks.fenced(strand);
-                if (!runs) {
-                    dead.remove(strand);
-                }
+        } else if (!runs) {
+            watched.remove(strand);
+            resting.add(strand);
+            if (counts && !accounted) {
+                unaccounted.add(strand);
             }
         }
-        setAttention(anyRuns);
-        lastCheckNanos = site.loop.nanoTime() - now;
-        if (mayReport && site.expelled() == null) {
-            report(view.fenceEpoch(), stuck);
+    }
+
+    private void watch(Strand strand) {
+        if (resting.remove(strand)) {
+            unaccounted.remove(strand);
         }
-        if (!dead.isEmpty()) {
-            scheduleCheck(anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
-        }
+        watched.add(strand);
+        checkSoon();
     }
 
     private boolean isFenced(Strand strand, Death death, View view) {

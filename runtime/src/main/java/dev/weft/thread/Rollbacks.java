@@ -3,6 +3,8 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -17,6 +19,8 @@ final class Rollbacks {
 
     /** Monitors that dead waiters regained only to run their handlers. */
     private final Map<Strand, Cell> regained = new HashMap<>();
+
+    private final Map<Cell, List<Cell.Stain>> toWipe = new LinkedHashMap<>();
 
     Rollbacks(Site site) {
         this.site = site;
@@ -52,19 +56,29 @@ final class Rollbacks {
             freeMonitor(strand, strand.held);
         }
         if (strand.stains != null) {
-            strand.stains.forEach(this::wipe);
+            for (Cell.Stain stain : strand.stains) {
+                toWipe.computeIfAbsent(stain.cell(), _ -> new ArrayList<>()).add(stain);
+            }
             strand.stains = null;
         }
     }
 
-    private void wipe(Cell.Stain stain) {
-        Cell cell = stain.cell();
+    /** Follows {@link #fenced}, once for all the threads fenced together, so that a hot object is restored once. */
+    void wipeStains() {
+        toWipe.forEach(this::wipe);
+        toWipe.clear();
+    }
+
+    private void wipe(Cell cell, List<Cell.Stain> stains) {
+        long fields = stains.stream().mapToLong(Cell.Stain::fields).reduce(0, (a, b) -> a | b);
         Runnable forget = () -> {
-            cell.removeStain(stain);
-            site.cells.leave(cell);
+            for (Cell.Stain stain : stains) {
+                cell.removeStain(stain);
+                site.cells.leave(cell);
+            }
         };
-        if (needsUndoing(cell, stain.fields())) {
-            undo(cell, stain.fields(), () -> {}, _ -> forget.run());
+        if (needsUndoing(cell, fields)) {
+            undo(cell, fields, () -> {}, _ -> forget.run());
         } else {
             forget.run();
         }

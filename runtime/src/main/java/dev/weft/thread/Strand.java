@@ -416,8 +416,12 @@ final class Strand implements Loop.Gate {
                 clearInterrupt();
             }
         }
+        if (dead.error != null && !retried) {
+            return dead.error;
+        }
         String advice = retried ? ". A thread from Weft.start stays dead: to retry, start a new one." : "";
-        return new ThreadFailedError(describe(dead) + advice);
+        dead.error = new ThreadFailedError(describe(dead) + advice);
+        return dead.error;
     }
 
     String describe(Death dead) {

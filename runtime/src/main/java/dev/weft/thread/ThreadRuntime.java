@@ -198,6 +198,7 @@ public final class ThreadRuntime implements Threads {
     private boolean isReborn(Strand strand, Death death) {
         try (var _ = loop.lock()) {
             if (strand.life == null || !strand.life.ordinary || strand.isInside()) {
+                death.error = null;
                 return false;
             }
             if (death.kicked) {
@@ -403,6 +404,7 @@ public final class ThreadRuntime implements Threads {
                     strand.await(() -> true);
                 }
             } else if (death.mustStop(strand, loop.nanoTime())) {
+                death.error = null;
                 throw strand.failure(death);
             }
         }
@@ -433,6 +435,9 @@ public final class ThreadRuntime implements Threads {
         try (var _ = loop.lock()) {
             frame.cell.exposed = true;
             frame.strand.label();
+        }
+        if (strand.death != null) {
+            strand.death.error = null;
         }
         // A dead thread's handlers may still speak, but not of what could be lost.
         if (strand.death == null || !strand.site.causality.hasNothingOpen(strand, frame.cell)) {

@@ -152,7 +152,7 @@ final class Calls {
         strand.caller = from;
         strand.calledNanos = site.loop.nanoTime();
         if (call.delayMillis() > 0) {
-            site.deadlines.arrived(strand, from);
+            site.deadlines.arrived(strand, from, call.ref());
         }
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;

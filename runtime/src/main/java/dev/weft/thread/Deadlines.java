@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.membership.View;
+import dev.weft.model.Ref;
 import dev.weft.thread.Message.Underway;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,8 +23,8 @@ final class Deadlines {
 
     private static final long SIGN_NANOS = 500 * Limits.MILLI;
 
-    /** A short call on a cold node is seen running at a tick or two. */
-    private static final int TICKS_UNDERWAY = 4;
+    /** A short call on a cold node is seen running at a few ticks. */
+    private static final int TICKS_UNDERWAY = 5;
 
     private record Timed(Strand strand, Strand.Outcall call, long dueNanos) {}
 
@@ -31,10 +32,12 @@ final class Deadlines {
     private static final class Arrival {
         private final long caller;
         private final Strand.@Nullable Outcall below;
-        private Ledger.@Nullable Vigil vigil;
+        private final Ref ref;
+        private int steps;
         private int ticksUnderway;
 
-        private Arrival(long caller, Strand.@Nullable Outcall below) {
+        private Arrival(long caller, Ref ref, Strand.@Nullable Outcall below) {
+            this.ref = ref;
             this.caller = caller;
             this.below = below;
         }
@@ -76,8 +79,8 @@ final class Deadlines {
         troubleNanos = site.loop.nanoTime();
     }
 
-    void arrived(Strand strand, long caller) {
-        Arrival outer = arrivals.put(strand, new Arrival(caller, strand.outcall));
+    void arrived(Strand strand, long caller, Ref ref) {
+        Arrival outer = arrivals.put(strand, new Arrival(caller, ref, strand.outcall));
         if (outer != null && outer.below != strand.outcall) {
             site.send(outer.caller, new Underway(strand.id));
         }
@@ -115,11 +118,14 @@ final class Deadlines {
         if (strand.death != null || !(strand.head || calledOn)) {
             return true;
         }
-        boolean unsaved = strand.vigil != null && strand.vigil == arrival.vigil;
-        arrival.vigil = strand.vigil;
-        if (!unsaved && !isHeldUp(strand)) {
+        Cell cell = site.cells.get(arrival.ref);
+        Strand maker = cell == null ? null : cell.maker;
+        if (strand.sinceDepthCheck != arrival.steps
+                || isInApplication(strand)
+                || (maker != null && isInApplication(maker))) {
             arrival.ticksUnderway++;
         }
+        arrival.steps = strand.sinceDepthCheck;
         boolean underway = calledOn || strand.awaited != null || arrival.ticksUnderway >= TICKS_UNDERWAY;
         if (underway) {
             site.send(arrival.caller, new Underway(strand.id));
@@ -127,11 +133,12 @@ final class Deadlines {
         return underway;
     }
 
-    /** Whether the strand waits for its turn to run, or for service. */
-    private boolean isHeldUp(Strand strand) {
+    /** Whether it computes, sleeps or waits for another object, rather than for the runtime or for its turn. */
+    private static boolean isInApplication(Strand strand) {
         Thread thread = strand.thread;
-        return strand.incoming != null
-                || site.isStalled(strand)
-                || (strand.isBlocked() && thread != null && thread.getState() == Thread.State.RUNNABLE);
+        if (strand.isBlocked() || thread == null) {
+            return !strand.head || strand.awaited != null;
+        }
+        return strand.mounted || thread.getState() != Thread.State.RUNNABLE;
     }
 }

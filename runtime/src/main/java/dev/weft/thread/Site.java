@@ -184,10 +184,6 @@ final class Site {
         stalled.add(strand);
     }
 
-    boolean isStalled(Strand strand) {
-        return stalled.contains(strand);
-    }
-
     void wakeStalled() {
         if (!stalled.isEmpty()) {
             Set<Strand> woken = stalled;

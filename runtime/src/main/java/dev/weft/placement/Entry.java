@@ -1,5 +1,6 @@
 package dev.weft.placement;
 
+import dev.weft.model.Stamp;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -26,6 +27,7 @@ public final class Entry {
     private long revision;
     private int term;
     private int settled;
+    private long reached;
     private int generation;
     private long fence;
     private int lineup;
@@ -54,7 +56,12 @@ public final class Entry {
         return term;
     }
 
-    /** The last term known to have been served. A copy older than its start cannot be the newest. */
+    /** The newest stamp known to have been saved. A copy that is older cannot be the newest. */
+    public long floor() {
+        return Math.max(reached, Stamp.of(settled, 0));
+    }
+
+    /** The last term known to have been served. */
     public int settled() {
         return settled;
     }
@@ -175,6 +182,12 @@ public final class Entry {
         return next;
     }
 
+    Entry withReached(long stamp) {
+        Entry next = copy();
+        next.reached = stamp;
+        return next;
+    }
+
     Entry brokenOff() {
         Entry next = ledBy(Node.NONE);
         next.generation++;
@@ -207,6 +220,7 @@ public final class Entry {
     Entry salvaged(IntList nodes) {
         Entry next = withVoters(nodes).brokenOff();
         next.settled = 0;
+        next.reached = 0;
         next.doubted = true;
         return next;
     }
@@ -227,6 +241,7 @@ public final class Entry {
         next.revision = COMING;
         next.term = term;
         next.settled = settled;
+        next.reached = reached;
         next.generation = generation;
         next.fence = fence;
         next.lineup = lineup;
@@ -240,7 +255,7 @@ public final class Entry {
         return next;
     }
 
-    static Entry read(In in) {
+    static Entry read(In in, int version) {
         Entry entry = new Entry();
         entry.revision = in.varint();
         entry.term = in.count();
@@ -255,6 +270,7 @@ public final class Entry {
         entry.giver = in.count() - 1;
         entry.whole = in.bool();
         entry.doubted = in.bool();
+        entry.reached = version < 2 ? 0 : in.varint();
         return entry;
     }
 
@@ -271,7 +287,8 @@ public final class Entry {
                 .varint(successor + 1L)
                 .varint(giver + 1L)
                 .bool(whole)
-                .bool(doubted);
+                .bool(doubted)
+                .varint(reached);
     }
 
     private static IntList readNodes(In in) {

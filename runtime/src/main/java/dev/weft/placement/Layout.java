@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 public final class Layout implements ShardMap {
     public static final Layout EMPTY = new Layout(new Node[0], new Entry[0]);
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private final Node[] nodes;
     private final Entry[] entries;
@@ -90,9 +90,9 @@ public final class Layout implements ShardMap {
     /** Reads what {@link #writeSince} wrote for this layout's epoch or an earlier one. */
     public Layout updated(In in) {
         int version = in.u8();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new IllegalArgumentException(
-                    "the shard map has format " + version + ", but this Weft reads " + VERSION);
+                    "the shard map has format " + version + ", but this Weft reads 1 to " + VERSION);
         }
         int nodeCount = in.count();
         int shards = in.count();
@@ -100,7 +100,7 @@ public final class Layout implements ShardMap {
                 ? entries
                 : Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new);
         Node[] newNodes = readChanged(nodes, nodeCount, id -> Node.read(id, in), in);
-        return new Layout(newNodes, readChanged(known, shards, shard -> Entry.read(in), in));
+        return new Layout(newNodes, readChanged(known, shards, shard -> Entry.read(in, version), in));
     }
 
     private static <T> void writeChanged(

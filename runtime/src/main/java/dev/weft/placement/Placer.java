@@ -156,6 +156,7 @@ public final class Placer {
                         entry.serving() && report.node() != from && canLead(entry, report.node())
                                 ? entry.withSuccessor(report.node()).handedOver()
                                 : entry.cancelled();
+                    case REACHED -> entry.withReached(report.stamp());
                     case MOVE_STUCK -> entry.cancelled();
                     case HAND_OVER_STUCK -> entry.brokenOff().ledBy(from);
                 });

@@ -9,9 +9,10 @@ import dev.weft.wire.Writable;
  *
  * @param revision the {@link Entry#revision} that the news is about
  * @param node the voter that should lead instead, or {@link Node#NONE}
+ * @param stamp for {@link Kind#REACHED}, and otherwise 0
  */
-public record Report(int shard, long revision, Kind kind, int node) implements Writable {
-    /** All but the last come from the primary. The order is part of the wire format. */
+public record Report(int shard, long revision, Kind kind, int node, long stamp) implements Writable {
+    /** All but {@link #HAND_OVER_STUCK} come from the primary. The order is part of the wire format. */
     public enum Kind {
         /** It serves. */
         SERVING,
@@ -26,7 +27,13 @@ public record Report(int shard, long revision, Kind kind, int node) implements W
         /** Its disk has fallen far behind, and the named voter can take over at once. */
         DISK_STALLED,
         /** From the giver: the new primary has not taken over in time. */
-        HAND_OVER_STUCK
+        HAND_OVER_STUCK,
+        /** It has the only copy, and has saved up to the stamp. */
+        REACHED
+    }
+
+    public Report(int shard, long revision, Kind kind, int node) {
+        this(shard, revision, kind, node, 0);
     }
 
     static Report read(In in) {
@@ -36,12 +43,16 @@ public record Report(int shard, long revision, Kind kind, int node) implements W
         if (kind >= Kind.values().length) {
             throw new IllegalArgumentException("malformed input: a shard report of kind " + kind);
         }
-        return new Report(shard, revision, Kind.values()[kind], in.count() - 1);
+        Kind known = Kind.values()[kind];
+        return new Report(shard, revision, known, in.count() - 1, known == Kind.REACHED ? in.varint() : 0);
     }
 
     @Override
     @SuppressWarnings("EnumOrdinal")
     public void write(Out out) {
         out.varint(shard).varint(revision).u8(kind.ordinal()).varint(node + 1L);
+        if (kind == Kind.REACHED) {
+            out.varint(stamp);
+        }
     }
 }

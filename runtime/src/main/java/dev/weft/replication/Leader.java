@@ -201,13 +201,15 @@ final class Leader {
         if (heard < voters && (entry.doubted() || intact <= voters - Entry.quorum(voters))) {
             return;
         }
-        if (newest < Stamp.of(entry.settled(), 0)) {
+        if (newest < entry.floor()) {
             if (!lossLogged) {
                 LOG.error(
-                        "Shard {} is not served: it was served in term {}, but its newest copy is from term {}."
+                        "Shard {} is not served: it had saved record {} of term {}, but its newest copy ends at record {} of term {}."
                                 + " Bring back a node's newer disk, or tell the cluster to accept the data loss",
                         replica.shard,
-                        entry.settled(),
+                        Stamp.index(entry.floor()),
+                        Stamp.term(entry.floor()),
+                        Stamp.index(newest),
                         Stamp.term(newest));
             }
             lossLogged = true;
@@ -263,6 +265,14 @@ final class Leader {
         if (!reported) {
             reportNews();
         }
+        if (isOnlyWitness()) {
+            site.tickSoon();
+        }
+    }
+
+    /** With no other copy, only the controllers could tell later that this one's disk has gone back. */
+    private boolean isOnlyWitness() {
+        return entry.voters().size() == 1 && saved > entry.floor();
     }
 
     private long savable() {
@@ -358,6 +368,9 @@ final class Leader {
                     .ifPresent(feed -> report(Kind.DISK_STALLED, feed.node));
         } else if (!entry.still() && site.loop.nanoTime() - moveProgressNanos > MOVE_PATIENCE_NANOS) {
             report(Kind.MOVE_STUCK, Node.NONE);
+        } else if (entry.still() && isOnlyWitness()) {
+            reported = true;
+            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, saved));
         }
         if (!entry.still()) {
             site.tickSoon();

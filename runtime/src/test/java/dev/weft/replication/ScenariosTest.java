@@ -179,6 +179,37 @@ class ScenariosTest {
     }
 
     @Test
+    void aLoneNodeDoesNotServeAnOldDisk() {
+        Cluster cluster = running(1, 1);
+        MemoryDisk old = cluster.nodes.getFirst().disk.copy();
+        cluster.time.run(300 * MILLI);
+        MemoryDisk right = cluster.nodes.getFirst().disk;
+        cluster.crash(0, 0);
+        cluster.restart(0, old);
+        assertThat(cluster.time.runUntil(() -> cluster.served(0), 5_000 * MILLI))
+                .isFalse();
+        cluster.crash(0, 0);
+        cluster.restart(0, right);
+        cluster.settleAndCheck();
+    }
+
+    @Test
+    void oneOfTwoNodesCatchesUpFromAnOldDisk() {
+        for (int forgetful = 0; forgetful < 2; forgetful++) {
+            Cluster cluster = running(2, 1);
+            MemoryDisk old = cluster.nodes.get(forgetful).disk.copy();
+            cluster.time.run(300 * MILLI);
+            cluster.crash(0, 0);
+            cluster.crash(1, 0);
+            cluster.restart(forgetful, old);
+            assertThat(cluster.time.runUntil(() -> cluster.served(0), 5_000 * MILLI))
+                    .isFalse();
+            cluster.restartTheDead();
+            cluster.settleAndCheck();
+        }
+    }
+
+    @Test
     void aPowerCutDoesNotWaitForANodeThatDiedEarlier() {
         Cluster cluster = running(3, 1);
         int gone = backup(cluster, 0);

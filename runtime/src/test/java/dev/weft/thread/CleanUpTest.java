@@ -10,14 +10,12 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.LoanWrite;
 import dev.weft.thread.Message.LoanWritten;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.TellSaved;
 import dev.weft.thread.Message.Unjoin;
-import dev.weft.wire.In;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -128,8 +126,7 @@ class CleanUpTest {
             node.threads.pin(change);
             return 0;
         };
-        Baggage baggage = Baggage.read(new In(new byte[16])); // empty
-        node.hear(new Call(thread, 1, 0, new Footprint(1), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        node.hearCall(thread, 0);
         node.next(Return.class);
     }
 

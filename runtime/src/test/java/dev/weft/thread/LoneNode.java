@@ -11,8 +11,10 @@ import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
+import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +29,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread runtime with one shard and one object, a counter. The test plays the only other member, {@link #PEER}.
- * Records are saved, and condemned threads fenced, at once.
+ * Records are saved, and condemned threads fenced, at once unless the test holds that up.
  */
 final class LoneNode implements AutoCloseable {
     static final long SELF = 1;
     static final long PEER = 2;
     static final Ref COUNTER = Ref.of("Counter", "only");
+    static final Baggage NO_BAGGAGE = Baggage.read(new In(new byte[16]));
     private static final long LIMIT_SECONDS = 30;
 
     /** The counter's body. */
@@ -47,6 +50,9 @@ final class LoneNode implements AutoCloseable {
 
     volatile boolean restoreFails;
 
+    /** The epochs that the node has reported to the barrier. */
+    final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
+
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final BlockingQueue<Message> toPeer = new LinkedBlockingQueue<>();
@@ -54,10 +60,18 @@ final class LoneNode implements AutoCloseable {
     private final Site site;
     private long primary = SELF;
     private long epoch = 10;
+    private long stableUpTo = Long.MAX_VALUE;
     private long written;
+    private long lastSavable = Long.MAX_VALUE;
     private byte @Nullable [] stored;
 
     LoneNode() {
+        this(0);
+    }
+
+    /** {@code nodes} is how many the view lists. */
+    LoneNode(int nodes) {
+        View.Member someNode = fake(View.Member.class, (name, _) -> name.equals("isNode") ? (Object) true : PEER);
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
             default -> 1;
@@ -66,7 +80,9 @@ final class LoneNode implements AutoCloseable {
             case "shards" -> map;
             case "member" -> fake(View.Member.class, (_, _) -> "a member");
             case "condemned" -> Map.copyOf(condemned);
-            case "stuck", "members" -> List.of();
+            case "stuck" -> List.of();
+            case "members" -> Collections.nCopies(nodes, someNode);
+            case "stableEpoch" -> Math.min(epoch, stableUpTo);
             case "hasUnclaimedLoans" -> false;
             default -> epoch;
         });
@@ -76,6 +92,7 @@ final class LoneNode implements AutoCloseable {
             case "view" -> view;
             case "leased" -> true;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
+            case "report" -> reports.add((Long) arguments[0]);
             case "condemn" -> condemn((ThreadId) arguments[0]);
             default -> true;
         });
@@ -118,7 +135,8 @@ final class LoneNode implements AutoCloseable {
                 loop.execute(() -> site.ledger.advanced(0));
                 yield Stamp.of(1, ++written);
             }
-            case "saved", "written" -> Stamp.of(1, written);
+            case "saved" -> Stamp.of(1, Math.min(written, lastSavable));
+            case "written" -> Stamp.of(1, written);
             default -> false;
         });
     }
@@ -175,6 +193,55 @@ final class LoneNode implements AutoCloseable {
             site.loans.handOver(0);
             primary = PEER;
         }
+    }
+
+    /** Raises the fence, and returns its epoch. */
+    long openBarrier() {
+        try (var _ = loop.lock()) {
+            stableUpTo = Math.min(epoch, stableUpTo);
+            epoch++;
+            site.viewChanged(site.view(), site.view());
+            return epoch;
+        }
+    }
+
+    void endBarrier() {
+        try (var _ = loop.lock()) {
+            stableUpTo = Long.MAX_VALUE;
+            site.viewChanged(site.view(), site.view());
+        }
+    }
+
+    boolean isCondemned(ThreadId thread) {
+        try (var _ = loop.lock()) {
+            return condemned.containsKey(thread);
+        }
+    }
+
+    /** While saves are held, later records stay unsaved. */
+    void holdSaves(boolean hold) {
+        try (var _ = loop.lock()) {
+            lastSavable = hold ? written : Long.MAX_VALUE;
+            site.ledger.advanced(0);
+        }
+    }
+
+    /** Waits until the loop has done all that is due within that many of the runtime's ticks. */
+    void awaitTicks(int ticks) {
+        CompletableFuture<Boolean> over = new CompletableFuture<>();
+        try (var _ = loop.lock()) {
+            loop.schedule(ticks * Limits.TICK_NANOS, () -> over.complete(true));
+        }
+        over.join();
+    }
+
+    boolean hasSent(Class<?> type) {
+        return toPeer.stream().anyMatch(type::isInstance);
+    }
+
+    /** The peer calls the counter. */
+    void hearCall(ThreadId thread, int delayMillis) {
+        hear(new Message.Call(thread, 1, delayMillis, new Footprint(1), NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
     void hear(Message message) {

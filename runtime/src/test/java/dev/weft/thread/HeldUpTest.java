@@ -1,0 +1,116 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Return;
+import dev.weft.thread.Message.Underway;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What waits for a barrier, a save or a slow callee, and what must not. */
+@Timeout(60)
+class HeldUpTest {
+    private static final ThreadId VISITOR = new ThreadId(PEER, 1);
+
+    /** Otherwise calls that fail for want of a shard would keep restarting the barrier that the shard waits for. */
+    @Test
+    void aDeathDuringABarrierNeitherRestartsItNorHoldsItUp() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Threads.Outcome caller = node.call();
+            node.next(Call.class);
+            node.openBarrier();
+            node.kill(caller.thread());
+            ended(caller);
+            long fence = node.openBarrier();
+            node.awaitTicks(3);
+            assertThat(node.reports).contains(fence);
+            assertThat(node.isCondemned(caller.thread())).isFalse();
+
+            node.endBarrier();
+            while (!node.isCondemned(caller.thread())) {
+                node.awaitTicks(1);
+            }
+        }
+    }
+
+    @Test
+    void withUpTo32NodesAThreadLeavesAheadOfItsSave() throws Exception {
+        try (LoneNode node = new LoneNode(32)) {
+            writeUnsaved(node);
+            assertThat(((Return) node.next(Return.class)).baggage().deps().isEmpty())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void withMoreNodesItWaitsForItsSave() throws Exception {
+        try (LoneNode node = new LoneNode(33)) {
+            writeUnsaved(node);
+            node.awaitTicks(3);
+            assertThat(node.hasSent(Return.class)).isFalse();
+            node.holdSaves(false);
+            assertThat(((Return) node.next(Return.class)).baggage().deps().isEmpty())
+                    .isTrue();
+        }
+    }
+
+    private static void writeUnsaved(LoneNode node) throws Exception {
+        ended(node.call()); // makes the counter
+        node.holdSaves(true);
+        node.method = frame -> {
+            frame.written |= 1;
+            ((Counter) frame.body()).value = 1;
+            return 0;
+        };
+        node.hearCall(VISITOR, 0);
+        while (node.written() != 1) {
+            node.awaitTicks(1);
+        }
+    }
+
+    @Test
+    void inTroubleACallFailsUnlessItsCalleeSaysThatItIsUnderWay() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            node.openBarrier();
+            node.awaitTicks(2);
+            Threads.Outcome underway = node.call();
+            node.next(Call.class);
+            node.hear(new Underway(underway.thread()));
+
+            assertThat(ended(node.call()).thrown())
+                    .isInstanceOf(ThreadFailedError.class)
+                    .hasMessageContaining("held up");
+            node.hear(new Return(underway.thread(), LoneNode.NO_BAGGAGE, Reply.done(new byte[] {7})));
+            assertThat(ended(underway).value()).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
+    void aCalleeSaysSoOfACallThatWaitsInApplicationCodeButNotOfOneThatWaitsForASave() throws Exception {
+        try (LoneNode node = new LoneNode(33)) {
+            writeUnsaved(node);
+            node.method = _ -> 0;
+            node.hearCall(new ThreadId(PEER, 2), 1);
+            node.awaitTicks(10);
+            assertThat(node.hasSent(Underway.class)).isFalse();
+            node.holdSaves(false);
+            node.next(Return.class);
+            node.next(Return.class);
+
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> result.join();
+            node.hearCall(VISITOR, 1);
+            assertThat(node.next(Underway.class)).isEqualTo(new Underway(VISITOR));
+            result.complete((byte) 0);
+        }
+    }
+}

@@ -29,6 +29,12 @@ class FaultsUnderLoadTest {
 
     @Test
     @Tag("long")
+    void anOldDiskBesideLaggingCopies() throws InterruptedException {
+        UnderLoad.survives("lag-then-old-disk", 4, "--victims node");
+    }
+
+    @Test
+    @Tag("long")
     void pausesOfUpToAMinute() throws InterruptedException {
         UnderLoad.survives("long-pause", 4, "");
     }

@@ -76,7 +76,7 @@ public final class CheckCommand implements Callable<Integer> {
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             completionCandidates = Kinds.class,
             description =
-                    "Any of ${COMPLETION-CANDIDATES}. Those from isolate on need --root. Default: all that can run.")
+                    "Any of ${COMPLETION-CANDIDATES}. Those from isolate on need --root. Default: all that can run, but lag-then-old-disk.")
     List<String> faults = new ArrayList<>();
 
     @Option(
@@ -193,7 +193,8 @@ public final class CheckCommand implements Callable<Integer> {
         for (String name : faults) {
             require(Kinds.NAMES.contains(name), "there is no fault \"" + name + "\"; choose from " + Kinds.NAMES);
         }
-        kinds.removeIf(kind -> faults.isEmpty() ? kind.needsRoot() && !root : !faults.contains(kind.toString()));
+        kinds.removeIf(kind ->
+                faults.isEmpty() ? !kind.isUsual() || (kind.needsRoot() && !root) : !faults.contains(kind.toString()));
         kinds.forEach(kind -> require(root || !kind.needsRoot(), "the fault " + kind + " needs --root"));
         return kinds;
     }

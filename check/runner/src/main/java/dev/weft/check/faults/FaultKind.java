@@ -24,6 +24,11 @@ public enum FaultKind {
     CORRUPT_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
     EMPTY_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
     OLD_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
+    /**
+     * One or two nodes pause, so that their copies lag; then every node is killed. One comes back on its disk from
+     * before the pause, and another comes back late. It is injected only when it is named.
+     */
+    LAG_THEN_OLD_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
     /** One process is cut off from all others. */
     ISOLATE(Needs.ROOT, Scope.ANY_PROCESS),
     /** All that one process sends, or all that is sent to it, is lost. */
@@ -67,7 +72,14 @@ public enum FaultKind {
         return needs == Needs.ROOT;
     }
 
+    public boolean isUsual() {
+        return this != LAG_THEN_OLD_DISK;
+    }
+
     boolean suits(Victim victim) {
+        if (this == LAG_THEN_OLD_DISK) {
+            return victim == Victim.NODE;
+        }
         return switch (scope) {
             case ANY_PROCESS -> true;
             case DISK, DISK_CONTENTS -> victim != Victim.CLIENT;

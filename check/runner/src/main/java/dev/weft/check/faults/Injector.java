@@ -60,6 +60,7 @@ final class Injector {
             case CORRUPT_DISK -> whileDead(Effect.DISK_CHANGED, () -> Surgery.corrupt(stage.dataDir(first), random));
             case EMPTY_DISK -> whileDead(Effect.DISK_CHANGED, () -> Surgery.empty(stage.dataDir(first)));
             case OLD_DISK -> restoreOldDisk(stage.dataDir(first));
+            case LAG_THEN_OLD_DISK -> logged(Effect.DISK_CHANGED, this::lagThenRestoreOldDisk);
             case ISOLATE, SPLIT -> logged(Effect.CUT_OFF, () -> cut(targets, stage.allBut(targets), true, 100));
             case ONE_WAY -> {
                 boolean mute = random.nextBoolean();
@@ -120,6 +121,25 @@ final class Injector {
         sleep(1_000, 4_000);
         whileDead(Effect.DISK_CHANGED, () -> Surgery.restore(folder, copy));
         Folders.delete(copy);
+    }
+
+    /** The late node is then the only one with some saved records, and the old disk was the only one with some unsaved. */
+    private void lagThenRestoreOldDisk() throws IOException, InterruptedException, ExecutionException {
+        List<String> forgetful = targets.subList(0, 1);
+        Path folder = stage.dataDir(forgetful.getFirst());
+        Path copy = folder.resolveSibling(folder.getFileName() + ".old");
+        stage.signal("STOP", forgetful);
+        Folders.copy(folder, copy);
+        stage.signal("CONT", forgetful);
+        sleep(1_000, 2_000);
+        stage.signal("STOP", targets.subList(1, random.nextInt(2, 4)));
+        sleep(500, 1_000);
+        stage.kill(targets);
+        Surgery.restore(folder, copy);
+        Folders.delete(copy);
+        stage.start(targets.subList(0, targets.size() - 1));
+        sleep(5_000, 7_000);
+        stage.start(targets);
     }
 
     private void cut(List<String> from, List<String> to, boolean bothWays, int percent) throws InterruptedException {

@@ -130,6 +130,11 @@ public final class Nemesis {
             case SPLIT -> with(stage.machineOf(victim), any(stage.named(Role.CLIENT), busy));
             case MAJORITY -> List.of(victim, any(stage.named(Role.CONTROLLER), List.of(victim)));
             case POWER_CUT -> stage.allBut(stage.named(Role.CLIENT));
+            case LAG_THEN_OLD_DISK -> {
+                List<String> nodes = new ArrayList<>(stage.named(Role.NODE));
+                Collections.shuffle(nodes, random);
+                yield nodes;
+            }
             case LINK -> List.of(victim, any(stage.named(Role.NODE), with(busy, victim)));
             default -> List.of(victim);
         };
@@ -182,7 +187,9 @@ public final class Nemesis {
     }
 
     private static boolean isNarrow(Card card) {
-        return card.kind.scope != FaultKind.Scope.MACHINE && card.kind.scope != FaultKind.Scope.CLUSTER;
+        return card.kind != FaultKind.LAG_THEN_OLD_DISK
+                && card.kind.scope != FaultKind.Scope.MACHINE
+                && card.kind.scope != FaultKind.Scope.CLUSTER;
     }
 
     private static boolean isController(Victim victim) {

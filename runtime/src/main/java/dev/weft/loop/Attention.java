@@ -15,7 +15,6 @@ public final class Attention {
         }
     }
 
-    @SuppressWarnings("unused") // through REQUESTS
     private static int requests;
 
     private Attention() {}
@@ -23,6 +22,11 @@ public final class Attention {
     /** Opaque, so that a loop reads it again each time round without fencing its other reads. */
     public static boolean wanted() {
         return (int) REQUESTS.getOpaque() != 0;
+    }
+
+    /** A plain read, for code that makes real calls between two of them. */
+    public static boolean wantedLately() {
+        return requests != 0;
     }
 
     /** Each call is matched by one {@link #lower}. */

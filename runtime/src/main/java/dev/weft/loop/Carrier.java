@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class Carrier {
     /**
      * A virtual thread's frames live here while it runs. With more, it could build a stack that cannot park, since G1
-     * refuses one of over half a region, and it would overflow halfway through a protocol step.
+     * refuses one of over half a region, and it would overflow halfway through a protocol step. The options of a process
+     * whose collector takes more say so.
      */
-    private static final long STACK_BYTES = 1 << 20;
+    private static final long STACK_BYTES = Long.getLong("weft.stackMegabytes", 1) << 20;
 
     private static final long RUNNING = 1;
 

@@ -7,6 +7,7 @@ import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,6 +92,22 @@ public final class Hooks {
         }
         Identity identity = Identity.of(one);
         return identity != null && identity.equals(Identity.of(other));
+    }
+
+    public static boolean isHandle(@Nullable Object value) {
+        return value instanceof ThreadHandle || Identity.of(value) != null;
+    }
+
+    /** A VarHandle's compare-and-set, or exchange, whose expected value is a handle. Gives a Boolean, or what it found. */
+    public static @Nullable Object exchange(VarHandle variable, @Nullable Object[] arguments, boolean sets) {
+        return Substitutes.exchange(variable, arguments, sets);
+    }
+
+    /** After a weak, soft or phantom reference has been made. */
+    public static void referring(Object reference, @Nullable Object referent) {
+        if (referent != null && Identity.of(referent) != null) {
+            WeakHandles.keep(reference, referent);
+        }
     }
 
     public static int identityHash(@Nullable Object value) {
@@ -315,6 +332,13 @@ public final class Hooks {
     public static void poll() {
         if (Attention.wanted()) {
             tell(Threads::poll);
+        }
+    }
+
+    /** The compilers would give each frame of the recursion room for all that {@link #poll} inlines. */
+    public static void pollInRecursion() {
+        if (Attention.wantedLately()) {
+            woke();
         }
     }
 

@@ -1,8 +1,13 @@
 package dev.weft.objects;
 
 import dev.weft.model.ThreadId;
+import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicMarkableReference;
 import java.util.concurrent.atomic.AtomicReference;
@@ -224,6 +229,25 @@ public final class Substitutes {
     public static boolean compareAndSet(
             AtomicMarkableReference<Object> atomic, Object expected, Object value, boolean mark, boolean newMark) {
         return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, mark, newMark));
+    }
+
+    public static boolean refersTo(Reference<Object> reference, @Nullable Object value) {
+        return WeakHandles.refersTo(reference, value);
+    }
+
+    /** The last two arguments are the expected value and the new one. */
+    static Object exchange(VarHandle variable, @Nullable Object[] arguments, boolean sets) {
+        MethodHandle exchange = variable.toMethodHandle(VarHandle.AccessMode.COMPARE_AND_EXCHANGE);
+        Object expected = Objects.requireNonNull(arguments[arguments.length - 2]);
+        Object found = exchange(expected, instance -> {
+            arguments[arguments.length - 2] = instance;
+            try {
+                return exchange.invokeWithArguments(arguments);
+            } catch (Throwable e) {
+                throw SharedClasses.rethrow(e);
+            }
+        });
+        return sets ? Hooks.same(found, expected) : found;
     }
 
     /** Tries again while what it finds is another instance that stands for the expected object. */

@@ -11,6 +11,9 @@ final class Traces {
     /** Past this many elements, further callers are left out: each hop would copy them all again. */
     private static final int MAX_ELEMENTS = 256;
 
+    /** An overflow comes back through up to 2,000 hops, and a few turns show what recurs. */
+    private static final int MAX_OVERFLOW_ELEMENTS = 24;
+
     private static final List<String> RUNTIME =
             List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.");
 
@@ -26,11 +29,15 @@ final class Traces {
             suppressed.setStackTrace(innermostFrame(suppressed).toArray(StackTraceElement[]::new));
         }
         List<StackTraceElement> trace = innermostFrame(thrown);
-        if (trace.size() < MAX_ELEMENTS) {
+        int limit = thrown instanceof StackOverflowError ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS;
+        if (trace.size() < limit) {
             List<StackTraceElement> here = innermostFrame(new Throwable());
             // A method's prologue made the call, and the method is in the trace already.
             trace.addAll(
                     here.subList(operation.isMethod() && !trace.isEmpty() && !here.isEmpty() ? 1 : 0, here.size()));
+        }
+        if (thrown instanceof StackOverflowError && trace.size() > limit) {
+            trace = trace.subList(0, limit);
         }
         thrown.setStackTrace(trace.toArray(StackTraceElement[]::new));
         return thrown;

@@ -25,6 +25,7 @@ final class GraphWriter {
     private final Numbering types = new Numbering();
     private @Nullable Map<String, Integer> longStrings;
     private @Nullable List<Object> carried;
+    private @Nullable KeyCheck keys;
     private long queuePlaces;
     private Node top;
     private boolean isCall;
@@ -64,6 +65,9 @@ final class GraphWriter {
             objects.numberOrAdd(this);
             open(body, kind.forValue(body));
             walk();
+            if (keys != null) {
+                keys.run(kinds, "cannot save " + body.getClass().getName());
+            }
             if (carried != null) {
                 kinds.carriedBy.put(body, carried);
             }
@@ -106,6 +110,10 @@ final class GraphWriter {
             Kind kind = kinds.of(value.getClass()).forValue(value);
             if (kind instanceof ObjectKind object && object.mayBeSentinel) {
                 kind = kinds.constants.kindOf(value, kind, top);
+            }
+            if (isState && kind instanceof ObjectKind object && object.dropsFields) {
+                keys = keys == null ? new KeyCheck() : keys;
+                keys.note(top);
             }
             if (isCall && kind.hasIdentity && isBare() && Refusals.isMeetingPlace(value.getClass())) {
                 throw Refusals.ofMeetingPlace(value.getClass());

@@ -24,6 +24,10 @@ final class ObjectKind extends Kind {
 
     final Slot[] references;
     final boolean mayBeSentinel;
+
+    /** Whether the application has declared fields in it that are not written. */
+    final boolean dropsFields;
+
     private final List<Consumer<Node>> transients;
     private final Slot[] primitives;
     private final boolean isBody;
@@ -56,6 +60,11 @@ final class ObjectKind extends Kind {
         primitives = flat.toArray(new Slot[0]);
         isBody = layout.form() == Layout.Form.BODY;
         mayBeSentinel = base == null && Constants.mayBeSentinel(type, slots.values());
+        dropsFields = !Quirk.savesTransients(type)
+                && Internals.fields(type).stream()
+                        .anyMatch(field -> Modifier.isTransient(field.getModifiers())
+                                && !field.isSynthetic()
+                                && !Internals.isJdk(field.getDeclaringClass()));
         blanks = Internals.blanks(type);
         quirk = Quirk.maybeOf(type, references);
     }

@@ -83,6 +83,13 @@ final class Refusals {
                 + " the comparator depend only on saved fields that do not change while the key is in a collection");
     }
 
+    static Unfit transientKeys(Throwable cause) {
+        return new Unfit(
+                "its keys could not be found again after loading, since their equals, hashCode or order depends on a"
+                        + " transient field. Remove `transient`, or compare only saved fields",
+                cause);
+    }
+
     static Unfit thrownWhileSettling(RuntimeException thrown) {
         return thrown instanceof Unfit unfit
                 ? unfit

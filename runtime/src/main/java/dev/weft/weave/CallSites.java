@@ -1,8 +1,6 @@
 package dev.weft.weave;
 
-import dev.weft.objects.IdentityMap;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -17,8 +15,6 @@ import java.util.stream.Stream;
 
 /** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
 final class CallSites {
-    static final String JDK_IDENTITY_MAP = "java/util/IdentityHashMap";
-    static final ClassDesc IDENTITY_MAP = Names.desc(IdentityMap.class);
 
     /** Classes whose methods reach the fields of their first argument. */
     private static final Set<String> REFLECTIVE = Names.words("""
@@ -53,7 +49,7 @@ final class CallSites {
                 || blocks(owner, name)
                 || spawns(in.hierarchy, owner, name)
                 || REFLECTIVE.contains(owner)
-                || owner.equals(JDK_IDENTITY_MAP);
+                || owner.equals(IdentitySites.JDK_IDENTITY_MAP);
     }
 
     static void weave(MethodWeaver site, int index, InvokeInstruction call) {
@@ -90,7 +86,9 @@ final class CallSites {
         if (substitution != null) {
             substitution.call(site.code);
         } else if (name.equals(Names.CONSTRUCTOR)) {
-            construct(site, call, site.operands.input(index, 0).isThis);
+            construct(site, index, call);
+        } else if (IdentitySites.comparesByVarHandle(site, call)) {
+            IdentitySites.compare(site, call);
         } else if (call.opcode() == Opcode.INVOKESPECIAL
                 && site.owner.shareable
                 && !site.owner.hierarchy.isWoven(owner)) {
@@ -131,12 +129,7 @@ final class CallSites {
         if (type.parameterList().stream().noneMatch(TASKS::contains)) {
             return;
         }
-        int[] slots = new int[type.parameterCount()];
-        for (int i = slots.length - 1; i >= 0; i--) {
-            TypeKind kind = TypeKind.from(type.parameterType(i));
-            slots[i] = site.newLocal(kind);
-            site.code.storeLocal(kind, slots[i]);
-        }
+        int[] slots = site.storeArguments(type);
         for (int i = 0; i < slots.length; i++) {
             if (TASKS.contains(type.parameterType(i))) {
                 if (call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR)) {
@@ -149,9 +142,7 @@ final class CallSites {
                 site.code.checkcast(type.parameterType(i)).astore(slots[i]);
             }
         }
-        for (int i = 0; i < slots.length; i++) {
-            site.code.loadLocal(TypeKind.from(type.parameterType(i)), slots[i]);
-        }
+        site.loadArguments(type, slots);
     }
 
     private static boolean awaitsCondition(String owner, String name) {
@@ -167,25 +158,15 @@ final class CallSites {
 
     /** Shows the hook the receiver and the first argument, and leaves the stack as it was. */
     private static void checkReflection(MethodWeaver site, MethodTypeDesc type) {
-        int[] slots = new int[type.parameterCount()];
-        for (int i = slots.length - 1; i > 0; i--) {
-            TypeKind kind = TypeKind.from(type.parameterType(i));
-            slots[i] = site.newLocal(kind);
-            site.code.storeLocal(kind, slots[i]);
-        }
-        site.code.dup2();
+        int[] slots = site.storeArguments(type);
+        site.code.dup().aload(slots[0]);
         site.hook("reflecting");
-        for (int i = 1; i < slots.length; i++) {
-            site.code.loadLocal(TypeKind.from(type.parameterType(i)), slots[i]);
-        }
+        site.loadArguments(type, slots);
     }
 
-    private static void construct(MethodWeaver site, InvokeInstruction call, boolean onThis) {
-        if (!onThis && call.owner().name().equalsString(JDK_IDENTITY_MAP)) {
-            site.code.invokespecial(IDENTITY_MAP, Names.CONSTRUCTOR, call.typeSymbol());
-            return;
-        }
-        site.code.with(call);
+    private static void construct(MethodWeaver site, int index, InvokeInstruction call) {
+        boolean onThis = site.operands.input(index, 0).isThis;
+        IdentitySites.construct(site, index, call);
         site.initialised |= onThis;
         if (onThis && site.owner.root && call.owner().name().equalsString(site.owner.superclass())) {
             site.code.aload(0).dup();

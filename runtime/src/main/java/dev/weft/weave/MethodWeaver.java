@@ -24,6 +24,7 @@ import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -103,7 +104,7 @@ final class MethodWeaver {
         code.iconst_0().istore(exposedSlot);
         Prologues.write(this);
         if (owner.recursive.contains(Polls.signature(method))) {
-            hook("poll");
+            hook("pollInRecursion");
         }
         BitSet polls = isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
@@ -145,7 +146,8 @@ final class MethodWeaver {
             case InvokeInstruction call -> CallSites.weave(this, index, call);
             case InvokeDynamicInstruction site -> owner.lambdas.weave(code, site);
             case NewObjectInstruction made
-            when made.className().name().equalsString(CallSites.JDK_IDENTITY_MAP) -> code.new_(CallSites.IDENTITY_MAP);
+            when IdentitySites.STAND_INS.containsKey(made.className().asInternalName()) ->
+                code.new_(IdentitySites.STAND_INS.get(made.className().asInternalName()));
             case BranchInstruction branch
             when comparesShared(index, branch.opcode()) -> {
                 hook("same");
@@ -187,6 +189,23 @@ final class MethodWeaver {
         code.iload(exposedSlot);
         hook("expose");
         code.istore(exposedSlot);
+    }
+
+    /** Moves a call's arguments from the stack to new locals, and returns those. */
+    int[] storeArguments(MethodTypeDesc type) {
+        int[] slots = new int[type.parameterCount()];
+        for (int i = slots.length - 1; i >= 0; i--) {
+            TypeKind kind = TypeKind.from(type.parameterType(i));
+            slots[i] = newLocal(kind);
+            code.storeLocal(kind, slots[i]);
+        }
+        return slots;
+    }
+
+    void loadArguments(MethodTypeDesc type, int[] slots) {
+        for (int i = 0; i < slots.length; i++) {
+            code.loadLocal(TypeKind.from(type.parameterType(i)), slots[i]);
+        }
     }
 
     int newLocal(TypeKind kind) {

@@ -8,6 +8,9 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Promises;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
@@ -29,6 +32,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -409,5 +413,119 @@ public final class State {
     public static Object sortedKeysThatBecameEqual(Run run) {
         Tags tags = run.get(Tags.class);
         return List.of(tags.sortAndBlur("a"), tags.sortAndBlur("b"), tags.sortAndBlur("z"));
+    }
+
+    static final class Code {
+        final int region;
+        final transient String name;
+        private transient int hash;
+
+        Code(int region, String name) {
+            this.region = region;
+            this.name = name;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Code code && region == code.region && Objects.equals(name, code.name);
+        }
+
+        @Override
+        public int hashCode() {
+            if (hash == 0) {
+                hash = Objects.hash(region, name);
+            }
+            return hash;
+        }
+    }
+
+    record Lane(Code from) {}
+
+    @Shared
+    static class Codes {
+        private final Map<Object, Integer> counts = new HashMap<>();
+        private final Set<Code> sorted = new TreeSet<>(Comparator.comparing(code -> code.name));
+
+        synchronized String count(int keys, boolean named, boolean nested) {
+            for (int i = 0; i < keys; i++) {
+                Code code = new Code(named ? 0 : i, named ? "n" + i : null);
+                counts.merge(nested ? new Lane(code) : code, 1, Integer::sum);
+            }
+            return "counted " + counts.values();
+        }
+
+        synchronized void sort() {
+            sorted.add(new Code(0, "a"));
+            sorted.add(new Code(0, "b"));
+        }
+    }
+
+    /** Each refusal leaves a state that opens in the next round. */
+    @Differs({
+        "[Codes.counts transient, Codes.counts transient, Codes.counts transient, Codes.sorted transient] counted []"
+    })
+    public static Object keysThatDependOnTransientFields(Run run) throws Exception {
+        Codes codes = run.get(Codes.class);
+        List<String> refusals = new ArrayList<>();
+        for (Run.Action action : List.<Run.Action>of(
+                () -> codes.count(2, true, false),
+                () -> codes.count(1, true, false),
+                () -> codes.count(2, true, true),
+                codes::sort)) {
+            try {
+                action.run();
+            } catch (RefusedError e) {
+                refusals.add(e.getMessage().replaceAll("cannot save .*\\$(Codes.\\w+):.*(transient).*", "$1 $2"));
+            }
+        }
+        return refusals + " " + codes.count(0, false, false);
+    }
+
+    public static Object keysThatCacheTheirHash(Run run) {
+        return run.get(Codes.class).count(3, false, true);
+    }
+
+    @Shared
+    static class Claimed {
+        private static final VarHandle HOLDER;
+        private static final VarHandle SEATS = MethodHandles.arrayElementVarHandle(Box[].class);
+
+        static {
+            try {
+                HOLDER = MethodHandles.lookup().findVarHandle(Claimed.class, "holder", Box.class);
+            } catch (ReflectiveOperationException e) {
+                throw new ExceptionInInitializerError(e);
+            }
+        }
+
+        volatile Box holder;
+        private final Box[] seats = new Box[2];
+
+        List<Boolean> pass(Box from, Box to) {
+            return List.of(
+                    HOLDER.compareAndSet(this, from, to),
+                    (Box) SEATS.compareAndExchange(seats, 1, from, to) == from,
+                    seats[1] == to);
+        }
+    }
+
+    public static Object varHandlesCompareSharedObjects(Run run) {
+        Claimed claimed = run.get(Claimed.class);
+        return List.of(claimed.pass(null, run.box(1)), claimed.pass(run.box(2), null), claimed.pass(run.box(1), null));
+    }
+
+    public static Object aSharedObjectIsNeverOnlyWeaklyReachable(Run run) {
+        run.box(1).add(1);
+        WeakReference<Box> reference = new WeakReference<>(run.box(1));
+        Map<Box, String> notes = new WeakHashMap<>();
+        notes.computeIfAbsent(run.box(1), _ -> "kept");
+        WeakReference<Object> plain = new WeakReference<>(new Object());
+        System.gc();
+        return List.of(
+                plain.get() == null,
+                reference.get() == run.box(1),
+                reference.refersTo(run.box(1)),
+                reference.refersTo(run.box(2)),
+                "" + notes.get(run.box(1)));
     }
 }

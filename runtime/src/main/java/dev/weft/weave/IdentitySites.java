@@ -1,0 +1,80 @@
+package dev.weft.weave;
+
+import dev.weft.objects.IdentityMap;
+import dev.weft.objects.WeakHandles;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Map;
+import java.util.Set;
+
+/** Weaves the places where the JDK would go by a handle's own identity, and no method of Substitutes can stand in. */
+final class IdentitySites {
+    static final String JDK_IDENTITY_MAP = "java/util/IdentityHashMap";
+
+    /** The classes that {@code new} makes in place of the JDK's. */
+    static final Map<String, ClassDesc> STAND_INS = Map.of(
+            JDK_IDENTITY_MAP,
+            Names.desc(IdentityMap.class),
+            "java/util/WeakHashMap",
+            Names.desc(WeakHandles.WeakMap.class));
+
+    private static final Set<String> REFERENCES =
+            Names.words("java/lang/ref/WeakReference java/lang/ref/SoftReference java/lang/ref/PhantomReference");
+
+    private IdentitySites() {}
+
+    /** Writes a call of a constructor. */
+    static void construct(MethodWeaver site, int index, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        Operands.Value made = site.operands.input(index, 0);
+        ClassDesc standIn = made.isThis ? null : STAND_INS.get(owner);
+        if (standIn != null) {
+            site.code.invokespecial(standIn, Names.CONSTRUCTOR, call.typeSymbol());
+        } else if (REFERENCES.contains(owner) && site.mayBeShared(index, 1)) {
+            int[] slots = site.storeArguments(call.typeSymbol());
+            site.code.dup();
+            site.loadArguments(call.typeSymbol(), slots);
+            site.code.with(call).aload(slots[0]);
+            site.hook("referring");
+            site.code.aconst_null().astore(slots[0]); // or the local would keep the referent
+        } else {
+            site.code.with(call);
+        }
+    }
+
+    static boolean comparesByVarHandle(MethodWeaver site, InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        return call.owner().name().equalsString("java/lang/invoke/VarHandle")
+                && call.name().stringValue().matches("(weakC|c)ompareAnd.*")
+                && type.parameterCount() >= 2
+                && site.owner.hierarchy.mayBeShared(type.parameterType(type.parameterCount() - 2));
+    }
+
+    /** {@code isHandle(expected) ? exchange(variable, arguments) : the call itself} */
+    static void compare(MethodWeaver site, InvokeInstruction call) {
+        CodeBuilder code = site.code;
+        MethodTypeDesc type = call.typeSymbol();
+        Label plain = code.newLabel();
+        Label done = code.newLabel();
+        int[] slots = site.storeArguments(type);
+        code.aload(slots[slots.length - 2]);
+        site.hook("isHandle");
+        code.ifeq(plain).loadConstant(slots.length).anewarray(ConstantDescs.CD_Object);
+        for (int i = 0; i < slots.length; i++) {
+            code.dup().loadConstant(i).loadLocal(TypeKind.from(type.parameterType(i)), slots[i]);
+            Boxing.box(code, type.parameterType(i));
+            code.aastore();
+        }
+        code.loadConstant(call.name().stringValue().contains("Set") ? 1 : 0);
+        site.hook("exchange");
+        Boxing.unbox(code, type.returnType());
+        code.goto_(done).labelBinding(plain);
+        site.loadArguments(type, slots);
+        code.with(call).labelBinding(done);
+    }
+}

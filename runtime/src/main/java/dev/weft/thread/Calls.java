@@ -33,6 +33,9 @@ final class Calls {
     Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
         Route route = new Route(site, strand, op, ref, strand.waitedMillis);
         strand.waitedMillis = 0;
+        if (strand.frame != null) {
+            site.loans.awaitStamp(strand, strand.frame.cell);
+        }
         for (int bounces = 0; ; bounces++) {
             strand.await(route::find);
             if (route.isHere()) {

@@ -59,6 +59,9 @@ final class Causality {
             site.fence.kill(strand, "the service of " + cell.ref + " was broken off as it entered");
             strand.checkAlive();
         }
+        if (cell.exposed && cell.unstamped != null && !site.loans.isStamped(strand, cell.unstamped)) {
+            return false;
+        }
         if (strand.deps == cell.seen && !cell.repairing && (!cell.exposed || cell.seen.isEmpty())) {
             return true;
         }
@@ -103,7 +106,7 @@ final class Causality {
 
     boolean hasNothingOpen(Strand strand, Cell cell) {
         try (var _ = site.loop.lock()) {
-            return !strand.deps.union(cell.seen).any(site.ledger.unsaved);
+            return cell.unstamped == null && !strand.deps.union(cell.seen).any(site.ledger.unsaved);
         }
     }
 
@@ -141,11 +144,6 @@ final class Causality {
 
     /** Keeps the cell until what it has seen is saved. Returns whether there is anything to wait for. */
     boolean track(Cell cell) {
-        return cell.borrowed ? cell.tracked : verify(cell);
-    }
-
-    /** As {@link #track}, even for a borrowed cell, so that it is repaired at once if it has seen a lost record. */
-    boolean verify(Cell cell) {
         if (!cell.tracked && !cell.seen.isEmpty() && !cell.discarded) {
             cell.tracked = true;
             site.cells.use(cell);

@@ -25,6 +25,9 @@ final class Cell {
     /** The shard has moved on, and saves go through its new primary; see {@link Loans}. */
     boolean borrowed;
 
+    /** The newest writes of a borrowed cell, until the primary has taken them. */
+    Loans.@Nullable Request unstamped;
+
     /** The body is given up, and whoever still uses the cell is dead. */
     boolean discarded;
 

@@ -136,7 +136,6 @@ final class Cells {
             return false;
         }
         cell.borrowed = true;
-        cell.exposed = true; // what it has seen would not go home with it
         return true;
     }
 

@@ -10,8 +10,10 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Moves a shard without failing a thread. The log moves in one step. Each object that is in use stays on the old
  * primary, on loan, and saves through the new one until it falls idle; meanwhile the new primary redirects its callers.
  * So an object has one owner and one log at any time.
+ *
+ * <p>A hot object may never fall idle, so a write does not hold its monitor until the primary has answered. The record then
+ * has no stamp to depend on yet. So a thread waits for the stamp before it takes what it has seen out of the object, and
+ * before it runs in one that is exposed.
  *
  * <p>A loan ends when the object goes home, or once its borrower's eviction is stable. It outlives the primary:
  *
@@ -33,23 +39,31 @@ import org.jspecify.annotations.Nullable;
  * If the shard's history is in doubt, the borrower instead fails the object's threads before it reports.
  */
 final class Loans {
-    /** A write or a return that the primary has not yet taken. */
+    /** Writes, or a return, that the primary has not yet taken. */
     static final class Request {
-        private final LoanWrite message;
+        private final long number;
         private final Cell cell;
+        private final boolean giveBack;
+        private final long madeNanos;
+        private final Set<Strand> waiters = new LinkedHashSet<>();
         private int generation;
-        private final @Nullable Strand writer;
 
-        /** Who has it now; 0 if it must be sent. There is never a second copy in flight. */
+        /** Null deletes the object. */
+        private @Nullable History value;
+
+        /** Who has it now; 0 if it must be sent. */
         private long sentTo;
 
-        long stamp;
+        /** The cell's later writes. They wait their turn, so that a repeat never overtakes them. */
+        private @Nullable Request next;
 
-        private Request(LoanWrite message, Cell cell, int generation, @Nullable Strand writer) {
-            this.message = message;
+        private long stamp;
+
+        private Request(long number, Cell cell, boolean giveBack, long madeNanos) {
+            this.madeNanos = madeNanos;
+            this.number = number;
             this.cell = cell;
-            this.generation = generation;
-            this.writer = writer;
+            this.giveBack = giveBack;
         }
     }
 
@@ -159,36 +173,82 @@ final class Loans {
         if (answer.taken()) {
             claims.remove(answer.shard());
             site.fence.reportLoans();
-            site.cells.of(answer.shard()).forEach(site.causality::verify);
         }
         claim.sentTo = 0;
         retrySoon();
     }
 
-    Request write(Strand writer, Cell cell, byte @Nullable [] value) {
-        return request(writer, cell, false, value);
+    /** Sends the cell's value to the primary, together with any other writes that come before its turn. */
+    void write(Cell cell) {
+        Request last = cell.unstamped;
+        if (last != null && last.sentTo == 0) {
+            last.value = cell.history;
+            return;
+        }
+        Request request = new Request(++lastRequest, cell, false, site.loop.nanoTime());
+        request.value = cell.history;
+        cell.unstamped = request;
+        site.cells.use(cell);
+        if (last == null) {
+            post(request);
+        } else {
+            last.next = request;
+        }
+    }
+
+    /** Comes before the strand takes what it has seen out of a cell that it uses. Call without the lock. */
+    void awaitStamp(Strand strand, Cell cell) {
+        if (!cell.borrowed || strand.death != null) {
+            return;
+        }
+        Request request;
+        try (var _ = site.loop.lock()) {
+            request = cell.unstamped;
+            strand.deps = strand.deps.union(cell.seen);
+        }
+        strand.block(() -> {
+            if (cell.discarded) {
+                site.fence.kill(strand, "the service of " + cell.ref + " was broken off as it left");
+            }
+            strand.checkAlive();
+            if (request != null && isStamped(strand, request)) {
+                strand.deps = strand.deps.union(Deps.of(cell.shard, request.stamp));
+            }
+            return request == null || request.stamp != 0;
+        });
+    }
+
+    /** A step: done once the primary has taken the writes. */
+    boolean isStamped(Strand strand, Request request) {
+        if (request.stamp != 0) {
+            return true;
+        }
+        if (site.loop.nanoTime() - request.madeNanos > Limits.PATIENCE_NANOS) {
+            site.fence.kill(strand, request.cell.ref + " cannot be saved: too few of its copies take writes");
+            strand.checkAlive();
+        }
+        site.stall(strand);
+        request.waiters.add(strand);
+        return false;
     }
 
     void giveBack(Cell cell) {
-        request(null, cell, true, null);
+        post(new Request(++lastRequest, cell, true, site.loop.nanoTime()));
     }
 
-    private Request request(@Nullable Strand writer, Cell cell, boolean giveBack, byte @Nullable [] value) {
-        LoanWrite message = new LoanWrite(++lastRequest, cell.ref, cell.term, giveBack, value);
-        Request request = new Request(message, cell, generation(cell.shard), writer);
-        if (writer != null) {
-            site.cells.use(cell);
-        }
-        requests.put(message.request(), request);
+    private void post(Request request) {
+        request.generation = generation(request.cell.shard);
+        requests.put(request.number, request);
         send(request);
-        return request;
     }
 
     private void send(Request request) {
-        long primary = site.view().shards().primary(request.cell.shard);
-        if (request.sentTo == 0 && !site.isGone(primary) && !claims.containsKey(request.cell.shard)) {
+        Cell cell = request.cell;
+        long primary = site.view().shards().primary(cell.shard);
+        if (request.sentTo == 0 && !site.isGone(primary) && !claims.containsKey(cell.shard)) {
             request.sentTo = primary;
-            site.send(primary, request.message);
+            byte[] value = request.value == null ? null : request.value.encode();
+            site.send(primary, new LoanWrite(request.number, cell.ref, cell.term, request.giveBack, value));
         }
     }
 
@@ -226,10 +286,18 @@ final class Loans {
         }
         requests.remove(answer.request());
         request.stamp = answer.stamp();
-        if (request.writer != null) {
-            request.writer.wake();
-            site.cells.leave(request.cell);
+        if (request.giveBack) {
+            return;
         }
+        Cell cell = request.cell;
+        site.causality.saw(cell, request.stamp);
+        request.waiters.forEach(Strand::wake);
+        if (request.next == null) {
+            cell.unstamped = null;
+        } else {
+            post(request.next);
+        }
+        site.cells.leave(cell);
     }
 
     private void retrySoon() {

@@ -42,9 +42,13 @@ final class Operations {
                 default -> throw new IllegalArgumentException(op + " is for a shard");
             };
         } finally {
-            try (var _ = site.loop.lock()) {
-                site.meters.served(route);
-                site.cells.leave(cell);
+            try {
+                site.loans.awaitStamp(strand, cell);
+            } finally {
+                try (var _ = site.loop.lock()) {
+                    site.meters.served(route);
+                    site.cells.leave(cell);
+                }
             }
         }
     }

@@ -1,7 +1,6 @@
 package dev.weft.thread;
 
 import dev.weft.RefusedError;
-import dev.weft.ThreadFailedError;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -174,27 +173,14 @@ final class Saves {
     }
 
     private void write(Strand strand, Cell cell, byte @Nullable [] state) {
-        Write write = new Write(strand, cell, state);
-        try {
-            strand.await(write);
-        } catch (ThreadFailedError e) {
-            if (write.request != null) {
-                // The primary may take the record yet, and then only it would know the object's state.
-                try (var _ = site.loop.lock()) {
-                    site.cells.discard(cell, "thread " + strand.id + " failed while saving " + cell.ref + " in a move");
-                }
-            }
-            throw e;
-        }
+        strand.await(new Write(strand, cell, state));
     }
 
-    /** A step: done once the record is in the log, saved or not. A null state deletes. */
+    /** A step: done once the record is in the log or on its way there, saved or not. A null state deletes. */
     private final class Write implements BooleanSupplier {
         private final Strand strand;
         private final Cell cell;
         private final byte @Nullable [] state;
-        private @Nullable History history;
-        private Loans.@Nullable Request request;
         private long deadline;
 
         Write(Strand strand, Cell cell, byte @Nullable [] state) {
@@ -205,13 +191,11 @@ final class Saves {
 
         @Override
         public boolean getAsBoolean() {
-            if (request == null && !isReady()) {
+            if (!isReady()) {
                 return false;
             }
-            long stamp = request == null ? send() : request.stamp;
-            if (stamp != 0) {
-                cell.history = history;
-                site.causality.saw(cell, stamp);
+            if (cell.borrowed || (site.serves(cell.shard) && site.takesWrites(cell.shard))) {
+                send();
                 Causality.part(strand, cell);
                 return true;
             }
@@ -244,17 +228,14 @@ final class Saves {
             return settled;
         }
 
-        private long send() {
-            if (!cell.borrowed && (!site.serves(cell.shard) || !site.takesWrites(cell.shard))) {
-                return 0;
-            }
-            history = state == null ? null : site.causality.next(cell, state);
-            byte[] value = history == null ? null : history.encode();
+        private void send() {
+            History history = state == null ? null : site.causality.next(cell, state);
+            cell.history = history;
             if (cell.borrowed) {
-                request = site.loans.write(strand, cell, value);
-                return 0;
+                site.loans.write(cell);
+            } else {
+                site.causality.saw(cell, site.write(cell.shard, cell.ref, history == null ? null : history.encode()));
             }
-            return site.write(cell.shard, cell.ref, value);
         }
     }
 

@@ -175,7 +175,9 @@ final class Strand implements Loop.Gate {
 
     /** Comes before application code goes on after anything that may have brought the strand new dependencies. */
     void resume() {
-        if (frame == null ? !deps.isEmpty() : deps != frame.cell.seen || (frame.cell.exposed && !deps.isEmpty())) {
+        if (frame == null
+                ? !deps.isEmpty()
+                : deps != frame.cell.seen || (frame.cell.exposed && (!deps.isEmpty() || frame.cell.borrowed))) {
             await(() -> frame != null || site.causality.settle(this));
         }
     }

@@ -247,6 +247,9 @@ public final class ThreadRuntime implements Threads {
     public <T> T inside(Ref ref, Object body, Function<Frame, T> code) {
         Strand strand = strand();
         Site here = strand.site;
+        if (strand.frame != null) {
+            here.loans.awaitStamp(strand, strand.frame.cell);
+        }
         Cell cell;
         try (var _ = loop.lock()) {
             strand.checkAlive();
@@ -260,8 +263,12 @@ public final class ThreadRuntime implements Threads {
         try {
             return here.operations.inFrame(strand, cell, code);
         } finally {
-            try (var _ = loop.lock()) {
-                here.cells.leave(cell);
+            try {
+                here.loans.awaitStamp(strand, cell);
+            } finally {
+                try (var _ = loop.lock()) {
+                    here.cells.leave(cell);
+                }
             }
             strand.resume();
         }

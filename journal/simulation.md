@@ -57,8 +57,8 @@ machine was overloaded.
 | `no-duplicate-check` | 0, P3 | P3, under short pauses |
 | `no-second-copy` | 25, P10 | P5 and TOLD under splits and power cuts; missed with 2 lost machines |
 | `no-wait-for-saves` | 18, P5 | P9 and TOLD under splits and power cuts; missed with 5 power cuts and lost machines |
-| `no-old-disk-rule` | 36, P10 | **missed** in its one run, with old, empty and stalled disks |
-| `no-undo` | 125, P5 | **missed** in both runs |
+| `no-old-disk-rule` | 36, P10 | P10, TOLD and CAUSE under 4 faults of `lag-then-old-disk`, which was added for it; missed with single old, empty and stalled disks |
+| `no-undo` | 125, P5 | **missed** in four runs, two of them with `lag-then-old-disk` |
 
 Both catches of lost writes used `--rate 600 --hot 0.3 --faults split,power-cut --victims leader --seed 1`, which the unchanged
-product passed. For the last two rules the evidence is the simulation's alone.
+product passed. For the last rule the evidence is the simulation's alone.

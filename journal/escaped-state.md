@@ -15,7 +15,14 @@ nested parts and task classes silently unsaved.
 
 **Chosen.** Walk the heap from the statics that a call really used, and act on change rather than on sharing: save the
 owner, and refuse only when no save could be right. Tasks save at their own releases. A sweep is the net under both,
-and takes over the statics that are too large to walk in a call. A call that uses no mutable static pays two null checks.
+and takes over the statics that are too large, and used too often, to walk in each call. A call that uses no mutable static pays two null checks.
+
+**Cost.** 32,000 calls that each change a list, on three warm nodes and a loaded machine, one run: 515 ms plain, 521 ms
+with a static counter, 680 ms with Jackson writing the list through a static mapper (about 130 ms of that is Jackson).
+
+**Wrong at first.** A sweep saved every field that the monitor's holder had not marked. That saves an unreleased write
+if two fields lead to one part, so a save that knows no field now stands back while there are such writes. And a change
+after `Weft.delete` was refused, which failed a task that deletes its own object.
 
 **Found on the way.** A field that was assigned and then released lost its mark, so a later change through a local
 variable (`items = list; release; list.add(x)`) was not saved. Assigning a mutable type now marks it as reached too.

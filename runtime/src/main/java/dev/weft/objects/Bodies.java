@@ -55,8 +55,10 @@ final class Bodies implements Application {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
         try {
             Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
-            frame.alias(-1);
-            space.escapes.settle(identity, frame);
+            if (frame.reach != null) {
+                frame.doubt(); // a constructor's first assignments leave no marks
+                space.escapes.settle(identity, frame);
+            }
             return body;
         } finally {
             identity.left();
@@ -148,6 +150,11 @@ final class Bodies implements Application {
     @Override
     public void abandon(Object body, ThreadId thread) {
         Identity.require(body).takeHolds(thread).forEach(hold -> JdkLocks.unlockFor(hold.thread(), hold.lock()));
+    }
+
+    @Override
+    public void deleted(Object body) {
+        space.escapes.forget(Identity.require(body));
     }
 
     private static byte[] noted(Object body, byte[] state) {

@@ -60,11 +60,12 @@ final class Dispatch {
         return visit.entered ? visit.result : method.invokeWithArguments(arguments);
     }
 
-    /** Saves what has changed in the body outside any frame. False if the body has been dropped. */
-    boolean save(Identity target) {
+    /** Saves what has changed outside any frame: for certain in these fields. False if the body has been dropped. */
+    boolean save(Identity target, long fields) {
         return target.mayBeLive()
                 && enter(target, frame -> {
-                            frame.alias(-1);
+                            frame.alias(fields);
+                            frame.doubt();
                             return null;
                         })
                         .entered;

@@ -23,25 +23,15 @@ import org.jspecify.annotations.Nullable;
  * up is noted with its image. A noted part whose image has changed is saved with its owner. That is impossible, and so
  * refused, if the owner has left this process or if several objects have the part. Sharing what never changes is fine.
  *
- * <p>A static that leads to too much, or that keeps leading to no state, is left to the {@link Sweeper}.
+ * <p>A static that is beyond its {@link WalkBudget} is left to the {@link Sweeper}.
  */
 final class Escapes {
-    private static final long ALL = -1;
-
-    /** Steps of a walk that a call may spend on one static. */
-    private static final int LONGEST_WALK = 4_000;
-
-    /** A walk that finds nothing is not held against its static if it is this short. */
-    private static final int SHORT_WALK = 64;
-
-    private static final int WASTE_LIMIT = 100_000;
 
     private final ObjectSpace space;
     private final Values values;
     private final WeakIdentityMap<Part> parts = new WeakIdentityMap<>();
 
-    /** By static: the steps of its walks since one last met some state. */
-    private final Map<String, Integer> wasted = new ConcurrentHashMap<>();
+    private final Map<String, WalkBudget> budgets = new ConcurrentHashMap<>();
 
     /** A mutable object that both a static and a body's state lead to. */
     private static final class Part {
@@ -92,23 +82,25 @@ final class Escapes {
         Set<Object> state = null;
         for (Map.Entry<Object, String> root : reach.roots.entrySet()) {
             String route = root.getValue();
-            if (wasted.getOrDefault(route, 0) <= WASTE_LIMIT && (gives || any())) {
+            WalkBudget budget = budget(route);
+            int limit = gives || any() ? budget.allowance() : 0;
+            if (limit > 0) {
                 state = state != null ? state : gives ? partsOf(identity) : Set.of();
                 Set<Object> own = state;
-                if (scan(root.getKey(), route, LONGEST_WALK, frame, v -> own.contains(v) ? List.of(identity) : null)) {
+                int steps = scan(root.getKey(), route, limit, frame, v -> own.contains(v) ? List.of(identity) : null);
+                budget.spend(steps);
+                if (steps <= limit) {
                     continue;
                 }
             }
             if (gives) {
                 identity.loosen().suspects.put(root.getKey(), route);
                 space.sweeper.keep(identity);
-            } else if (frame != null && identity.loose != null && identity.loose.mustStay()) {
-                frame.alias(ALL);
             }
         }
         reach.tables.keySet().forEach(table -> check(table, frame));
         for (Identity lender : reach.lenders) {
-            save(lender, frame, "a method that gave it out");
+            save(lender, 0, frame, "a method that gave it out");
         }
     }
 
@@ -122,9 +114,9 @@ final class Escapes {
 
     /**
      * Notes and checks the parts that the root leads to. {@code owners} gives the bodies that have an object in their
-     * state, or null. Returns false if it gave up.
+     * state, or null. Returns its steps, which are over the limit if it gave up.
      */
-    boolean scan(
+    int scan(
             Object root,
             String route,
             int limit,
@@ -138,20 +130,18 @@ final class Escapes {
             }
             return !isPart;
         });
-        if (steps > limit) {
-            wasted.put(route, WASTE_LIMIT + 1);
-        } else if (!met.isEmpty()) {
-            wasted.remove(route);
-        } else if (steps > SHORT_WALK) {
-            wasted.merge(route, Math.min(steps, WASTE_LIMIT), (a, b) -> Math.min(a + b, WASTE_LIMIT + 1));
-        }
+        budget(route).learn(steps, !met.isEmpty());
         for (Object part : met) {
             check(part, frame);
             for (Identity owner : Objects.requireNonNullElse(owners.apply(part), List.<Identity>of())) {
                 note(part, route, owner, frame);
             }
         }
-        return steps <= limit;
+        return steps;
+    }
+
+    private WalkBudget budget(String route) {
+        return budgets.computeIfAbsent(route, _ -> new WalkBudget());
     }
 
     private void note(Object value, String route, Identity owner, @Nullable Frame frame) {
@@ -166,7 +156,7 @@ final class Escapes {
             part.rival = owner.ref;
         }
         if (frame != null) {
-            frame.alias(ALL);
+            frame.doubt();
         }
     }
 
@@ -206,7 +196,7 @@ final class Escapes {
                 parts.remove(value);
                 throw lost(part.ref, "the static " + part.route);
             } else if (part.rival == null) {
-                save(owner, frame, "the static " + part.route);
+                save(owner, values.fieldsWith(body(owner), value), frame, "the static " + part.route);
             }
         } finally {
             part.image = image;
@@ -222,16 +212,32 @@ final class Escapes {
         }
     }
 
+    /** The object has been deleted, so what statics hold of it is theirs alone. */
+    void forget(Identity identity) {
+        identity.deleted = true;
+        Loose loose = identity.loose;
+        if (loose != null) {
+            loose.suspects.clear();
+            for (Object value : loose.parts.toArray()) {
+                Part part = parts.get(value);
+                if (part != null && part.rival == null) {
+                    parts.remove(value);
+                }
+            }
+        }
+    }
+
     void tie(Identity identity) {
         identity.loosen().tied = true;
         space.sweeper.keep(identity);
     }
 
     /** Saves what has changed in the body: with the frame if that is the body's own, or else now. */
-    void save(Identity identity, @Nullable Frame frame, String route) {
+    void save(Identity identity, long fields, @Nullable Frame frame, String route) {
         if (frame != null && frame.body() == identity.body) {
-            frame.alias(ALL);
-        } else if (!space.calls.save(identity)) {
+            frame.alias(fields);
+            frame.doubt();
+        } else if (!space.calls.save(identity, fields) && !identity.deleted) {
             Loose loose = identity.loosen();
             byte[] saved = loose.saved;
             byte[] state = values.save(body(identity));
@@ -243,8 +249,9 @@ final class Escapes {
     }
 
     private static RefusedError lost(Ref ref, String route) {
-        return new RefusedError("A part of the state of " + ref + " was changed through " + route + " after the object"
-                + " had moved or been deleted, so the change cannot be saved. Make it in a method of the object.");
+        return new RefusedError(
+                "A part of the state of " + ref + " was changed through " + route + " after the object"
+                        + " had moved or been loaded afresh, so the change cannot be saved. Make it in a method of the object.");
     }
 
     static Object body(Identity identity) {

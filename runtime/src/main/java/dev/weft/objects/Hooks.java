@@ -271,7 +271,9 @@ public final class Hooks {
 
     /** Before the JVM unlocks, unless an exception is under way. */
     public static void releasing(Object locked) {
-        if (!(locked instanceof Hold)) {
+        if (locked instanceof Hold) {
+            Tasks.checkpoint();
+        } else {
             checkpoint();
         }
     }
@@ -283,8 +285,11 @@ public final class Hooks {
     }
 
     public static void exitedAbruptly(Object locked) {
-        releasing(locked);
-        exited(locked);
+        try {
+            releasing(locked);
+        } finally {
+            exited(locked);
+        }
     }
 
     public static void requireUnshared(@Nullable Object lock) {

@@ -29,6 +29,9 @@ public final class Identity {
     /** Whether the runtime has said that this body is no longer the live one. */
     volatile boolean dropped;
 
+    /** Whether the object was deleted while this was its body. */
+    volatile boolean deleted;
+
     /** Whether code in this body has started a thread or a task. */
     volatile boolean spawned;
 

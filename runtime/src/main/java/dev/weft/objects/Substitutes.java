@@ -7,7 +7,11 @@ import dev.weft.thread.Threads;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicMarkableReference;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +22,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,7 @@ public final class Substitutes {
         } else if (nanos < 0 || nanos > 999_999) {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
+            Tasks.checkpoint();
             Frame frame = ObjectSpace.frame();
             if (frame != null) {
                 ObjectSpace.current().escapes.settle(Identity.require(frame.body()), frame);
@@ -163,6 +169,19 @@ public final class Substitutes {
             }
             threads().pin(change);
         }
+    }
+
+    // Executors, which may have a wrapper in a lambda's place
+
+    public static boolean remove(ThreadPoolExecutor executor, Runnable task) {
+        return executor.remove(Tasks.queued(task, executor.getQueue()));
+    }
+
+    public static List<Runnable> shutdownNow(ExecutorService executor) {
+        List<Runnable> waiting = executor.shutdownNow();
+        return executor.getClass().getClassLoader() != null
+                ? waiting
+                : waiting.stream().map(Tasks::unwrap).collect(Collectors.toCollection(ArrayList::new));
     }
 
     // Identity

@@ -68,7 +68,7 @@ final class Sweeper {
             attempt(() -> look(due));
             rest = Duration.ofNanos(System.nanoTime() - start).multipliedBy(REST_FACTOR);
             for (Identity identity : due) {
-                attempt(() -> space.escapes.save(identity, null, "a static or a thread that had it"));
+                attempt(() -> space.escapes.save(identity, 0, null, "a static or a thread that had it"));
             }
         }
     }
@@ -77,7 +77,7 @@ final class Sweeper {
         IdentityHashMap<Object, Suspicion> suspicions = new IdentityHashMap<>();
         for (int left = bodies.size(); left > 0; left--) {
             Identity identity = bodies.remove().get();
-            if (identity == null) {
+            if (identity == null || identity.deleted) {
                 continue;
             }
             Loose loose = identity.loosen();
@@ -91,7 +91,9 @@ final class Sweeper {
                         .bodies
                         .add(identity));
             }
-            if (!loose.suspects.isEmpty() || hasChanged(identity, loose)) {
+            // A suspect is visited in any case, which lets it leave the heap.
+            byte[] state = encode(identity);
+            if (state != null && (!loose.suspects.isEmpty() || hasChanged(state, loose))) {
                 due.add(identity);
             }
         }
@@ -99,9 +101,8 @@ final class Sweeper {
     }
 
     /** A thread outside any frame cannot be stopped for a snapshot, so the change must have come to rest. */
-    private boolean hasChanged(Identity identity, Loose loose) {
-        byte[] state = encode(identity);
-        if (state == null || Arrays.equals(state, loose.saved)) {
+    private static boolean hasChanged(byte[] state, Loose loose) {
+        if (Arrays.equals(state, loose.saved)) {
             return false;
         }
         int before = loose.seen;

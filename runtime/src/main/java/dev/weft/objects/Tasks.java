@@ -6,11 +6,16 @@ import dev.weft.thread.Frame;
 import dev.weft.values.Fields;
 import dev.weft.values.WeakIdentityMap;
 import java.lang.invoke.MethodHandle;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +35,7 @@ final class Tasks {
     private static boolean any;
 
     /** {@code holdsParts} is false if the task can reach state only through statics and a body's methods. */
-    private record Errand(Identity giver, Frame call, boolean holdsParts) {}
+    private record Errand(Identity giver, Frame call, long fields, boolean holdsParts) {}
 
     private record Run(Object task, Errand errand, Reach reach) {}
 
@@ -52,19 +57,18 @@ final class Tasks {
             return task;
         }
         List<Object> held = held(task);
-        Errand errand =
-                new Errand(Identity.require(frame.body()), frame, !held.stream().allMatch(Immutables::isAtom));
-        if (!errand.holdsParts
+        boolean holdsParts = !held.stream().allMatch(Immutables::isAtom);
+        if (!holdsParts
                 && held.stream().map(Identity::of).noneMatch(shared -> shared != null && shared.mayBeLive())
                 && frame.reach == null
                 && !ObjectSpace.current().escapes.any()) {
             return task;
         }
         any = true;
-        errand.giver.loosen();
-        frame.lend();
+        Errand errand = new Errand(Identity.require(frame.body()), frame, frame.lend(), holdsParts);
+        ObjectSpace.current().escapes.tie(errand.giver);
         if (task.getClass().isHidden()) {
-            return mayWrap ? new Wrapper(task, errand) : task;
+            return mayWrap ? wrap(task, errand) : task;
         }
         GIVEN.put(task, errand);
         GIVEN_CLASSES.add(task.getClass());
@@ -139,7 +143,7 @@ final class Tasks {
         }
         space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
         if (errand.holdsParts && (alone || isSteady(space, errand.giver))) {
-            space.escapes.save(errand.giver, null, "a task that it had started");
+            space.escapes.save(errand.giver, errand.fields, null, "a task that it had started");
         }
     }
 
@@ -153,12 +157,48 @@ final class Tasks {
         }
     }
 
+    /** What a JDK executor has in its queue for the task, or else the task. */
+    static Runnable queued(Runnable task, Collection<Runnable> queue) {
+        return !any
+                ? task
+                : queue.stream()
+                        .filter(entry -> unwrap(entry) == task)
+                        .findFirst()
+                        .orElse(task);
+    }
+
+    static Runnable unwrap(Runnable entry) {
+        return entry instanceof Wrapper wrapper ? (Runnable) wrapper.task : entry;
+    }
+
+    /** One class cannot be all of these interfaces, since their default methods clash. */
+    @SuppressWarnings("unchecked")
+    private static Object wrap(Object task, Errand errand) {
+        Wrapper wrapper = new Wrapper(task, errand);
+        return switch (task) {
+            case Function<?, ?> _ ->
+                (Function<Object, @Nullable Object>) a -> wrapper.run(() -> ((Function<Object, ?>) task).apply(a));
+            case BiFunction<?, ?, ?> _ ->
+                (BiFunction<Object, Object, @Nullable Object>)
+                        (a, b) -> wrapper.run(() -> ((BiFunction<Object, Object, ?>) task).apply(a, b));
+            case Consumer<?> _ -> (Consumer<Object>) a -> wrapper.execute(() -> ((Consumer<Object>) task).accept(a));
+            case BiConsumer<?, ?> _ ->
+                (BiConsumer<Object, Object>)
+                        (a, b) -> wrapper.execute(() -> ((BiConsumer<Object, Object>) task).accept(a, b));
+            default -> wrapper;
+        };
+    }
+
     /** Whoever takes it calls only the method of the interface that the lambda itself has. */
     private record Wrapper(Object task, Errand errand) implements Runnable, Callable<Object>, Supplier<Object> {
         @Override
         public void run() {
+            execute((Runnable) task);
+        }
+
+        private void execute(Runnable work) {
             run(() -> {
-                ((Runnable) task).run();
+                work.run();
                 return null;
             });
         }

@@ -53,4 +53,7 @@ public interface Application {
      * threads that are blocked in the JDK need before they can fail. Runs under the lock, and no application code.
      */
     default void abandon(Object body, ThreadId thread) {}
+
+    /** The body's object has been deleted, so changes to the body no longer count. */
+    default void deleted(Object body) {}
 }

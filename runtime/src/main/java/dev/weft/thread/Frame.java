@@ -34,6 +34,8 @@ public final class Frame {
     /** The call has given a task to another thread. */
     private boolean lent;
 
+    private boolean doubted;
+
     private volatile boolean takenBack;
 
     /** The call has waited for all that it and its object had seen. */
@@ -94,10 +96,19 @@ public final class Frame {
         }
     }
 
-    /** The call gives a task to another thread, which may lead into the state. */
-    public void lend() {
+    /** The call gives a task to another thread. Returns the fields that the task may lead into, as far as is known. */
+    public long lend() {
         lent = true;
-        alias(touched());
+        alias(marked());
+        return marked();
+    }
+
+    /**
+     * Any field may have changed. The return saves them all, unless another thread has unreleased writes: those may be
+     * in a part that an unmarked field also leads to.
+     */
+    public void doubt() {
+        doubted = true;
     }
 
     /** Whether it is too late for the call's own last save to cover what its tasks write. For any thread. */
@@ -113,13 +124,17 @@ public final class Frame {
     /** Before the call's last save. */
     void takeBack() {
         if (lent) {
-            alias(Saves.ALL);
+            doubt();
             takenBack = true;
         }
     }
 
     /** The fields that the call may have changed. */
     public long touched() {
+        return doubted ? Saves.ALL : marked();
+    }
+
+    long marked() {
         return written | reached | aliased;
     }
 

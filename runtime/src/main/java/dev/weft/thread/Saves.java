@@ -112,7 +112,7 @@ final class Saves {
 
     /** Of the fields that both sides reached, the frame owns those that changed during its call. */
     private long ownFields(Frame frame, long others) {
-        long own = frame.written | (frame.touched() & ~others);
+        long own = frame.written | (frame.marked() & ~others);
         long both = frame.reached & others & ~own;
         byte[] before = frame.before;
         if (before == null) {
@@ -136,6 +136,9 @@ final class Saves {
         boolean existed = cell.history != null;
         if (existed) {
             write(strand, cell, null);
+        }
+        if (cell.body != null) {
+            site.app.deleted(cell.body);
         }
         try (var _ = site.loop.lock()) {
             cell.body = null;

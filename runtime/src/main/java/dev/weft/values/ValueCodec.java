@@ -137,6 +137,18 @@ public final class ValueCodec implements Values {
     }
 
     @Override
+    public long fieldsWith(Object body, Object part) {
+        long fields = 0;
+        for (BodyField field : bodyFields.get(body.getClass())) {
+            if (field.slot.isReference()
+                    && Image.of(kinds, field.slot.get(body)).objects().stream().anyMatch(other -> other == part)) {
+                fields |= field.bit;
+            }
+        }
+        return fields;
+    }
+
+    @Override
     public byte @Nullable [] image(Object value) {
         return Image.of(kinds, value).bytes();
     }

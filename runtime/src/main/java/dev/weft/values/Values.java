@@ -33,6 +33,9 @@ public interface Values {
     /** The objects in the body's state that can change, as a set by identity. */
     Set<Object> parts(Object body);
 
+    /** The fields of the body that lead to the part. */
+    long fieldsWith(Object body, Object part);
+
     /** Bytes that are equal as long as nothing in the value changes. Null if it cannot be written just now. */
     byte @Nullable [] image(Object value);
 

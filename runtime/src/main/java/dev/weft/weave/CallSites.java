@@ -9,6 +9,11 @@ import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,6 +42,12 @@ final class CallSites {
 
     static final Set<ClassDesc> TASKS = Stream.of(
                     Runnable.class, Callable.class, Supplier.class, ForkJoinTask.class, TimerTask.class)
+            .map(Names::desc)
+            .collect(Collectors.toUnmodifiableSet());
+
+    /** What a stage of a future takes besides, to run on whichever thread completes it. */
+    private static final Set<ClassDesc> CALLBACKS = Stream.of(
+                    Function.class, BiFunction.class, Consumer.class, BiConsumer.class)
             .map(Names::desc)
             .collect(Collectors.toUnmodifiableSet());
 
@@ -119,19 +130,27 @@ final class CallSites {
 
     private static boolean takesTask(Hierarchy hierarchy, String owner, String name) {
         return spawns(hierarchy, owner, name)
+                || isFuture(owner)
                 || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
                         && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted")));
+    }
+
+    private static boolean isFuture(String owner) {
+        return owner.equals("java/util/concurrent/CompletableFuture")
+                || owner.equals("java/util/concurrent/CompletionStage");
     }
 
     /** Passes the call's task, if it has one, through the hook. */
     private static void watchTask(MethodWeaver site, InvokeInstruction call) {
         MethodTypeDesc type = call.typeSymbol();
-        if (type.parameterList().stream().noneMatch(TASKS::contains)) {
+        Predicate<ClassDesc> isTask = parameter -> TASKS.contains(parameter)
+                || (CALLBACKS.contains(parameter) && isFuture(call.owner().asInternalName()));
+        if (type.parameterList().stream().noneMatch(isTask)) {
             return;
         }
         int[] slots = site.storeArguments(type);
         for (int i = 0; i < slots.length; i++) {
-            if (TASKS.contains(type.parameterType(i))) {
+            if (isTask.test(type.parameterType(i))) {
                 if (call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR)) {
                     site.code.aconst_null();
                 } else {

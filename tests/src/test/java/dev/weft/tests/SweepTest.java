@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class SweepTest {
     /** Too large to walk in a call. */
     private static final List<Object> CROWD = new CopyOnWriteArrayList<>(
-            Stream.generate(Object::new).limit(100_000).toList());
+            Stream.generate(Object::new).limit(600_000).toList());
 
     private static final CompletableFuture<String> LATER = new CompletableFuture<>();
     private static final AtomicInteger ENCODINGS = new AtomicInteger();
@@ -46,6 +47,13 @@ class SweepTest {
         }
     }
 
+    record Adder(List<String> to) implements Consumer<String> {
+        @Override
+        public void accept(String text) {
+            to.add(text);
+        }
+    }
+
     @Shared
     static class Log {
         private final List<String> lines = new ArrayList<>();
@@ -54,7 +62,7 @@ class SweepTest {
 
         void lend() {
             keep(lines);
-            var _ = LATER.thenAccept(notes::add);
+            var _ = LATER.thenAccept(new Adder(notes));
         }
 
         String read() {
@@ -82,12 +90,58 @@ class SweepTest {
             return ENCODINGS.get();
         });
 
-        // A sweep may be under way. Then come two looks, the save, and a look that shows that the save is over.
-        for (long start = System.nanoTime(); beside.call(() -> ENCODINGS.get()) < before + 6; Thread.sleep(10)) {
-            assertThat(since(start)).as("the time until the object is swept").isLessThan(EVENTUALLY);
-        }
-        Faults.kill(beside.node());
+        awaitSweep(beside, before);
+        String node = beside.node();
+        Faults.kill(node);
 
         assertThat(retrying(log::read)).isEqualTo("[line] [note] 1");
+        Faults.start(node);
+        Faults.awaitReady();
+    }
+
+    @Shared
+    static class Orders {
+        private final int[] order = {0};
+        private final List<int[]> open = new ArrayList<>(List.of(order));
+        private final Set<Witness> witnesses = new HashSet<>(Set.of(new Witness()));
+
+        /** Keeps the body in the heap, and so has it swept. */
+        private final transient Object cache = new Object();
+
+        synchronized void changeAndStall(Box stalled) throws InterruptedException {
+            order[0]++;
+            stalled.awaitCount(stalled.add(1) + 1);
+        }
+
+        synchronized String read() {
+            return order[0] + " " + (open.getFirst() == order) + " " + witnesses.size() + (cache != null);
+        }
+    }
+
+    @Test
+    void aSweepSavesNoUnreleasedWriteByWayOfAnotherField() throws Exception {
+        Orders orders = Weft.get(Orders.class, "{there}");
+        Box beside = Weft.get(Box.class, "{there}");
+        Box stalled = Box.fresh();
+        var _ = Weft.start(() -> {
+            orders.changeAndStall(stalled);
+            return null;
+        });
+        stalled.awaitCount(1);
+
+        awaitSweep(beside, beside.call(() -> ENCODINGS.get()));
+        String node = beside.node();
+        Faults.kill(node);
+
+        assertThat(retrying(orders::read)).isEqualTo("0 true 1true");
+        Faults.start(node);
+        Faults.awaitReady();
+    }
+
+    /** A sweep may be under way. Then come two looks, the save, and a look that shows that the save is over. */
+    private static void awaitSweep(Box beside, int encodings) throws Exception {
+        for (long start = System.nanoTime(); beside.call(() -> ENCODINGS.get()) < encodings + 8; Thread.sleep(10)) {
+            assertThat(since(start)).as("the time until the object is swept").isLessThan(EVENTUALLY);
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
@@ -18,6 +19,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** A part of an object's state that another thread or a static gets hold of. */
 public final class Escapes {
@@ -67,12 +72,25 @@ public final class Escapes {
         }
     }
 
+    static final class Crowd {
+        static final Registry ALL = new Registry();
+
+        static {
+            for (int i = 0; i < 20_000; i++) {
+                ALL.keep("" + i, new Gauge());
+            }
+        }
+
+        private Crowd() {}
+    }
+
     @Shared
     static class Meter {
         private final Map<String, Gauge> gauges = new HashMap<>(Map.of("north", new Gauge()));
         private final List<Integer> readings = new ArrayList<>();
         private List<Integer> replaced = List.of();
         private Gauge preset;
+        private final ReentrantLock lock = new ReentrantLock();
 
         @Override
         public synchronized String toString() {
@@ -82,6 +100,38 @@ public final class Escapes {
         synchronized void register(String key) {
             Registry.remember(key, readings);
             Registry.INSTANCE.keep(key, new Slot(gauges.get("north")));
+        }
+
+        void registerInACrowd(String key) {
+            Crowd.ALL.keep(key, north());
+        }
+
+        String withdraw() {
+            List<Integer> alias = readings;
+            Runnable task = () -> alias.add(1);
+            ThreadPoolExecutor pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+            pool.execute(() -> Run.thrownBy(new CountDownLatch(1)::await));
+            pool.execute(task);
+            pool.execute(task);
+            return pool.remove(task) + " " + pool.shutdownNow().equals(List.of(task));
+        }
+
+        @SuppressWarnings("LockNotBeforeTry")
+        void lock() {
+            lock.lock();
+        }
+
+        boolean isLocked() {
+            return lock.isLocked();
+        }
+
+        LogicalThread<Boolean> retire(Box go) {
+            List<Integer> alias = readings;
+            String key = Weft.keyOf(this);
+            return Weft.start(() -> {
+                go.awaitCount(1);
+                return alias.add(1) && Weft.delete(Meter.class, key);
+            });
         }
 
         void toAThreadLocal() {
@@ -122,6 +172,13 @@ public final class Escapes {
             }
         }
 
+        private record Fetch(Box go, Meter meter) implements Callable<Long> {
+            @Override
+            public Long call() throws InterruptedException {
+                return go.awaitCount(1) + meter.north().level++;
+            }
+        }
+
         private static final class Raiser extends Thread {
             private final Raise raise;
 
@@ -145,7 +202,12 @@ public final class Escapes {
                     POOL.execute(future);
                     yield future::get;
                 }
-                case "getter" -> POOL.submit(() -> go.awaitCount(1) + north().level++)::get;
+                case "stage" -> {
+                    Gauge gauge = north();
+                    yield CompletableFuture.supplyAsync(() -> Run.thrownBy(() -> go.awaitCount(1)), POOL)
+                            .thenAccept(_ -> gauge.level++)::get;
+                }
+                case "getter" -> POOL.submit(new Fetch(go, this))::get;
                 default -> {
                     Thread thread = new Raiser(raise);
                     thread.start();
@@ -227,7 +289,31 @@ public final class Escapes {
         return run.get(Meter.class, 3).toString();
     }
 
-    @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "moved or been deleted"})
+    /** A thread that ends with a lock has the object loaded afresh, as a move would. */
+    @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "loaded afresh"})
+    public static Object aPartOutlivesItsBody(Run run) throws Exception {
+        Meter meter = run.fresh(Meter.class, 0);
+        meter.register(run.key(0));
+        Run.together(1, meter::lock);
+        Run.until(() -> Weft.nodeName().equals("single") || isUnlocked(meter));
+        run.get(Meter.class, 3).append(run.key(0));
+        return "changed";
+    }
+
+    private static boolean isUnlocked(Meter meter) {
+        try {
+            return !meter.isLocked();
+        } catch (ThreadFailedError e) {
+            return false;
+        }
+    }
+
+    public static Object aTaskDeletesItsObject(Run run) throws Exception {
+        LogicalThread<Boolean> task = run.get(Meter.class).retire(run.box(1));
+        run.box(1).add(1);
+        return task.join();
+    }
+
     public static Object aPartOutlivesItsObject(Run run) {
         run.get(Meter.class).register(run.key(0));
         Weft.delete(Meter.class, run.key(0));
@@ -261,6 +347,22 @@ public final class Escapes {
 
     public static Object aSubclassOfThread(Run run) throws Exception {
         return beforeATask(run, "thread");
+    }
+
+    public static Object aStageOfAFuture(Run run) throws Exception {
+        return beforeATask(run, "stage");
+    }
+
+    public static Object aLambdaIsTakenBackFromItsPool(Run run) {
+        return run.get(Meter.class).withdraw();
+    }
+
+    public static Object aPartInALargeRegistry(Run run) throws Exception {
+        String key = run.key(0);
+        return before(run, () -> {
+            run.get(Meter.class).registerInACrowd(key);
+            run.box(0).call(() -> ((Gauge) Crowd.ALL.find(key)).level++);
+        });
     }
 
     public static Object aTaskGetsAPartFromAGetter(Run run) throws Exception {

@@ -38,10 +38,14 @@ final class Escapes {
         final String route;
         final Ref ref;
         final WeakReference<Identity> owner;
-        volatile @Nullable Ref rival;
+
+        /** Another object that has it too. The image then skips caches, since a change is refused. */
+        final @Nullable Ref rival;
+
         volatile byte @Nullable [] image;
 
-        Part(String route, Identity owner, byte @Nullable [] image) {
+        Part(String route, Identity owner, @Nullable Ref rival, byte @Nullable [] image) {
+            this.rival = rival;
             this.route = route;
             this.ref = owner.ref;
             this.owner = new WeakReference<>(owner);
@@ -150,10 +154,10 @@ final class Escapes {
         }
         Part part = parts.get(value);
         if (part == null || (part.rival == null && (part.ref.equals(owner.ref) || !isHeld(part, value)))) {
-            parts.put(value, new Part(route, owner, values.image(value)));
+            parts.put(value, new Part(route, owner, null, values.image(value, false)));
             tie(owner);
-        } else if (!part.ref.equals(owner.ref)) {
-            part.rival = owner.ref;
+        } else if (part.rival == null) {
+            parts.put(value, new Part(route, owner, part.ref, values.image(value, true)));
         }
         if (frame != null) {
             frame.doubt();
@@ -181,21 +185,23 @@ final class Escapes {
         if (part == null) {
             return;
         }
-        byte[] image = values.image(value);
+        byte[] image = values.image(value, part.rival != null);
         if (image != null && Arrays.equals(image, part.image)) {
             return;
         }
         Identity owner = part.owner.get();
         try {
-            if (part.rival != null && image != null) {
+            if (part.rival != null && image != null && part.image != null) {
                 throw new RefusedError("A " + value.getClass().getName() + " was changed that " + part.ref + " and "
                         + part.rival + " both have in their state, by way of the static " + part.route
                         + ". Each saves a copy of its own, so they would drift apart. Give each a copy, keep the value"
                         + " in a shared object, or make the fields transient.");
+            } else if (part.rival != null) {
+                return;
             } else if (owner == null) {
                 parts.remove(value);
                 throw lost(part.ref, "the static " + part.route);
-            } else if (part.rival == null) {
+            } else {
                 save(owner, values.fieldsWith(body(owner), value), frame, "the static " + part.route);
             }
         } finally {

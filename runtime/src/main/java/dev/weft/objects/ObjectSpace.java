@@ -16,7 +16,7 @@ public final class ObjectSpace implements AutoCloseable {
     final Threads threads;
     final Messages messages;
     final Dispatch calls;
-    final Values values;
+
     final Escapes escapes;
     final Sweeper sweeper;
     private final Bodies bodies;
@@ -28,7 +28,7 @@ public final class ObjectSpace implements AutoCloseable {
         Values values = new ValueCodec(code.loader(), catalog);
         this.threads = threads;
         this.messages = new Messages(values);
-        this.values = values;
+
         this.escapes = new Escapes(this, values);
         this.sweeper = new Sweeper(this, values);
         this.calls = new Dispatch(threads, messages, escapes);

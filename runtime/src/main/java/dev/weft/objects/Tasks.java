@@ -142,18 +142,15 @@ final class Tasks {
             return;
         }
         space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
-        if (errand.holdsParts && (alone || isSteady(space, errand.giver))) {
-            space.escapes.save(errand.giver, errand.fields, null, "a task that it had started");
-        }
-    }
-
-    /** A save that fails undoes writes, so one that other tasks keep upsetting is left to the last of them. */
-    private static boolean isSteady(ObjectSpace space, Identity giver) {
-        try {
-            space.values.save(Escapes.body(giver));
-            return true;
-        } catch (RefusedError | RuntimeException _) {
-            return false;
+        if (errand.holdsParts) {
+            try {
+                space.escapes.save(errand.giver, alone ? errand.fields : 0, null, "a task that it had started");
+            } catch (RefusedError | RuntimeException e) {
+                // Other tasks may have upset the encoding, and the last of them saves for all.
+                if (alone || !errand.giver.mayBeLive()) {
+                    throw e;
+                }
+            }
         }
     }
 

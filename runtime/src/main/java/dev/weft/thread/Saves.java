@@ -158,7 +158,11 @@ final class Saves {
                 state = Snapshots.frozen(strand, cell, () -> encoder.apply(body));
             } catch (RuntimeException | Error e) {
                 strand.checkAlive();
-                restore(strand, cell, strand, cell.touchedBy(strand));
+                Frame frame = strand.frame;
+                // A frame that only saves for other threads has nothing to undo, and they may still be writing.
+                if (cell.holder == strand || frame == null || frame.marked() != 0) {
+                    restore(strand, cell, strand, cell.touchedBy(strand));
+                }
                 throw e;
             }
             cell.frozenBy = null;

@@ -19,6 +19,10 @@ final class GraphWriter {
 
     final Out out;
     final Kinds kinds;
+
+    /** Leaves out what only caches. Such bytes can be compared, but not read. */
+    boolean skipsCaches;
+
     private final int limit;
     private final long end;
     private final Numbering objects = new Numbering();

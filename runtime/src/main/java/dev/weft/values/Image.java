@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // compared only by matches
 record Image(byte @Nullable [] bytes, List<Object> objects) {
     static Image of(Kinds kinds, @Nullable Object value) {
+        return of(kinds, value, false);
+    }
+
+    static Image of(Kinds kinds, @Nullable Object value, boolean skipsCaches) {
         Out out = new Out();
         GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {value});
+        writer.skipsCaches = skipsCaches;
         try {
             writer.writeValues("a field");
             return new Image(out.toBytes(), writer.objects());

@@ -12,10 +12,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Objects that are written field by field: primitives in the head, references as parts, both in order of name. */
 final class ObjectKind extends Kind {
+    private static final Pattern CACHE = Pattern.compile("^(hash(Code)?$|cached|memoi[sz]ed|lazy)");
+
     final Class<?> type;
     final @Nullable Base base;
 
@@ -140,11 +143,24 @@ final class ObjectKind extends Kind {
     @Override
     @Nullable
     Object[] write(Object value, GraphWriter writer) {
+        if (writer.skipsCaches && base == null && !Internals.isJdk(type)) {
+            return slots.values().stream()
+                    .filter(slot -> !isCache(slot.field))
+                    .map(slot -> slot.get(value))
+                    .toArray();
+        }
         for (Slot slot : primitives) {
             slot.primitive.write(writer.out, slot.bits(value));
         }
         @Nullable Object[] parts = referencesOf(value);
         return base == null ? parts : base.write(value, parts, writer);
+    }
+
+    /** Immutable values of libraries, such as Guava's and protobuf's, fill such fields when they are read. */
+    private static boolean isCache(Field field) {
+        return !Modifier.isFinal(field.getModifiers())
+                && (Modifier.isTransient(field.getModifiers())
+                        || CACHE.matcher(field.getName()).find());
     }
 
     /** The values to write for {@link #references}. */

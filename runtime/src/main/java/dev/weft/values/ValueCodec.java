@@ -149,8 +149,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public byte @Nullable [] image(Object value) {
-        return Image.of(kinds, value).bytes();
+    public byte @Nullable [] image(Object value, boolean skipsCaches) {
+        return Image.of(kinds, value, skipsCaches).bytes();
     }
 
     @Override

@@ -37,7 +37,7 @@ public interface Values {
     long fieldsWith(Object body, Object part);
 
     /** Bytes that are equal as long as nothing in the value changes. Null if it cannot be written just now. */
-    byte @Nullable [] image(Object value);
+    byte @Nullable [] image(Object value, boolean skipsCaches);
 
     /**
      * Shows {@code enters} each object that the root leads to, short of shared objects, and goes on through those that it

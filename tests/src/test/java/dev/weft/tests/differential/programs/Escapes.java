@@ -37,6 +37,14 @@ public final class Escapes {
 
     static final class Gauge {
         int level;
+        private String cachedLabel;
+
+        String label() {
+            if (cachedLabel == null) {
+                cachedLabel = "gauge";
+            }
+            return cachedLabel;
+        }
     }
 
     record Slot(Gauge gauge) {}
@@ -146,6 +154,10 @@ public final class Escapes {
 
         synchronized void adopt(String name) {
             preset = Registry.preset(name);
+        }
+
+        synchronized String label() {
+            return preset.label();
         }
 
         synchronized void turn() {
@@ -278,7 +290,7 @@ public final class Escapes {
         run.get(Meter.class, 0).adopt("fixed");
         run.get(Meter.class, 3).adopt("fixed");
         run.get(Meter.class, 3).replace();
-        return run.get(Meter.class, 3).toString();
+        return run.get(Meter.class, 3).label() + run.get(Meter.class, 3);
     }
 
     @Differs({"RefusedError", "Gauge", "Registry.PRESETS", "Give each a copy"})

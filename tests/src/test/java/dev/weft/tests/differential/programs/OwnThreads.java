@@ -6,6 +6,7 @@ import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Timer;
@@ -13,6 +14,7 @@ import java.util.TimerTask;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -167,5 +169,58 @@ public final class OwnThreads {
         return IntStream.range(0, 3)
                 .mapToObj(i -> run.get(Box.class, i).count())
                 .toList();
+    }
+
+    private static final Map<String, CompletableFuture<?>> SHIFTS = new ConcurrentHashMap<>();
+
+    @Shared
+    static class Yard {
+        private final List<Integer> log = new ArrayList<>();
+        private final Map<Integer, Integer> bays = new HashMap<>();
+
+        /** One worker releases a lock again and again, while the other's map is never at rest. */
+        void start(Box go) {
+            List<Integer> list = log;
+            Map<Integer, Integer> map = bays;
+            Executor threads = task -> Thread.ofPlatform().start(task);
+            CompletableFuture<?> logging = CompletableFuture.runAsync(
+                    () -> {
+                        Run.thrownBy(() -> go.awaitCount(2));
+                        for (int i = 0; i < 50; i++) {
+                            synchronized (list) {
+                                list.add(i);
+                            }
+                        }
+                    },
+                    threads);
+            CompletableFuture<?> shunting = CompletableFuture.runAsync(
+                    () -> {
+                        Run.thrownBy(() -> go.add(go.awaitCount(1)));
+                        for (int i = 0; i < 5_000 || !logging.isDone(); i = i % 10_000 + 1) {
+                            map.remove(i % 5_000);
+                            map.put(i % 5_000, 1);
+                        }
+                    },
+                    threads);
+            SHIFTS.put(Weft.keyOf(this), CompletableFuture.allOf(logging, shunting));
+        }
+
+        void join() {
+            SHIFTS.get(Weft.keyOf(this)).join();
+        }
+
+        @Override
+        public String toString() {
+            return log.size() + " " + bays.size();
+        }
+    }
+
+    public static Object twoWorkersChangeTheStateAtOnce(Run run) {
+        Yard yard = run.get(Yard.class);
+        String before = yard.toString();
+        yard.start(run.box(1));
+        run.box(1).add(1);
+        yard.join();
+        return before;
     }
 }

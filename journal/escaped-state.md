@@ -20,6 +20,9 @@ and takes over the statics that are too large, and used too often, to walk in ea
 **Cost.** 32,000 calls that each change a list, on three warm nodes and a loaded machine, one run: 515 ms plain, 521 ms
 with a static counter, 680 ms with Jackson writing the list through a static mapper (about 130 ms of that is Jackson).
 
+A first budget of 500,000 steps and 200,000 a second for each static cost a cold node 1 s of CPU over 3,000 calls that
+used Spring, Caffeine, Guava and protobuf, so it was cut to 200,000 and 20,000.
+
 **Wrong at first.** A sweep saved every field that the monitor's holder had not marked. That saves an unreleased write
 if two fields lead to one part, so a save that knows no field now stands back while there are such writes. And a change
 after `Weft.delete` was refused, which failed a task that deletes its own object.

@@ -7,7 +7,7 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code new IdentityHashMap} makes in woven code: it takes all handles to one shared object as the same key. */
-public final class IdentityMap<K, V> extends IdentityHashMap<K, V> {
+public class IdentityMap<K, V> extends IdentityHashMap<K, V> {
     private static final long serialVersionUID = 1;
 
     /** One handle for each shared object that is in some such map. The handle keeps its own entry's key alive. */

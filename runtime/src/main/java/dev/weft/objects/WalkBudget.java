@@ -8,8 +8,8 @@ package dev.weft.objects;
 final class WalkBudget {
     private static final int FREE_STEPS = 64;
     private static final int FREE_STEPS_TO_STATE = 4_000;
-    private static final int MOST_CREDIT = 500_000;
-    private static final long NANOS_PER_STEP = 5_000;
+    private static final int MOST_CREDIT = 200_000;
+    private static final long NANOS_PER_STEP = 50_000;
 
     private long credit = MOST_CREDIT;
     private long creditedNanos = System.nanoTime();

@@ -25,7 +25,7 @@ public final class WeakHandles {
     }
 
     /** What {@code new WeakHashMap} makes in woven code. */
-    public static final class WeakMap<K, V> extends WeakHashMap<K, V> {
+    public static class WeakMap<K, V> extends WeakHashMap<K, V> {
         private static final int SLACK = 16;
 
         private final Set<Object> handles = new HashSet<>(0);

@@ -16,7 +16,7 @@ import java.util.Set;
 final class IdentitySites {
     static final String JDK_IDENTITY_MAP = "java/util/IdentityHashMap";
 
-    /** The classes that {@code new} makes in place of the JDK's. */
+    /** The classes that are made, and extended, in place of the JDK's. */
     static final Map<String, ClassDesc> STAND_INS = Map.of(
             JDK_IDENTITY_MAP,
             Names.desc(IdentityMap.class),
@@ -31,8 +31,7 @@ final class IdentitySites {
     /** Writes a call of a constructor. */
     static void construct(MethodWeaver site, int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
-        Operands.Value made = site.operands.input(index, 0);
-        ClassDesc standIn = made.isThis ? null : STAND_INS.get(owner);
+        ClassDesc standIn = STAND_INS.get(owner);
         if (standIn != null) {
             site.code.invokespecial(standIn, Names.CONSTRUCTOR, call.typeSymbol());
         } else if (REFERENCES.contains(owner) && site.mayBeShared(index, 1)) {

@@ -7,6 +7,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Superclass;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.ConstantPoolBuilder;
 import java.lang.constant.ClassDesc;
@@ -60,6 +61,8 @@ final class Weaver {
     private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {
         if (element instanceof MethodModel method && method.code().isPresent()) {
             MethodWeaver.weave(owner, builder, method, Objects.requireNonNull(owner.listings.get(method)));
+        } else if (element instanceof Superclass && IdentitySites.STAND_INS.containsKey(owner.superclass())) {
+            builder.withSuperclass(IdentitySites.STAND_INS.get(owner.superclass()));
         } else {
             builder.with(element);
         }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class SweepTest {
     /** Too large to walk in a call. */
     private static final List<Object> CROWD = new CopyOnWriteArrayList<>(
-            Stream.generate(Object::new).limit(600_000).toList());
+            Stream.generate(Object::new).limit(300_000).toList());
 
     private static final CompletableFuture<String> LATER = new CompletableFuture<>();
     private static final AtomicInteger ENCODINGS = new AtomicInteger();

@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -527,5 +528,31 @@ public final class State {
                 reference.refersTo(run.box(1)),
                 reference.refersTo(run.box(2)),
                 "" + notes.get(run.box(1)));
+    }
+
+    @SuppressWarnings("serial")
+    static final class Visits extends IdentityHashMap<Box, Integer> {
+        int calls;
+
+        @Override
+        public Integer put(Box box, Integer count) {
+            calls++;
+            return super.put(box, count);
+        }
+    }
+
+    @Shared
+    static class Gatehouse {
+        private final Visits visits = new Visits();
+
+        synchronized String visit(Box box) {
+            visits.put(box, visits.getOrDefault(box, 0) + 1);
+            return visits.size() + " " + visits.get(box) + " " + visits.calls;
+        }
+    }
+
+    public static Object aSubclassOfIdentityHashMap(Run run) {
+        Gatehouse gatehouse = run.get(Gatehouse.class);
+        return gatehouse.visit(run.get(Box.class, 1)) + gatehouse.visit(run.get(Box.class, 1));
     }
 }

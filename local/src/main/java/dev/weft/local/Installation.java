@@ -27,6 +27,10 @@ public record Installation(Path home) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + home.resolve("conf/common.options"));
+        if (role == Role.NODE || role == Role.CLIENT) {
+            command.add("@" + home.resolve("conf/member.options"));
+            command.add("@" + home.resolve("conf/compiler.options"));
+        }
         command.add("@" + home.resolve("conf/" + role + ".options"));
         Stream.of(System.getenv().getOrDefault("WEFT_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())

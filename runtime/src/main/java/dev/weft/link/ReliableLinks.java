@@ -69,6 +69,15 @@ public final class ReliableLinks implements Links {
     }
 
     @Override
+    public void expedite(long to) {
+        Peer peer = peers.get(to);
+        if (peer != null) {
+            peer.flush(frame);
+            loop.expedite();
+        }
+    }
+
+    @Override
     public void handle(Lane lane, Handler handler) {
         handlers[lane.ordinal()] = handler;
     }

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>poll the sockets, sleeping there if there is nothing to do;
  *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
- *       while threads are ready and the batch is young;
+ *       while threads are ready and the batch is young. Between threads, read the sockets now and then, and write what
+ *       has been expedited;
  *   <li>run Netty's tasks, which write each connection once.
  * </ol>
  *
@@ -32,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
     private static final long BATCH_NANOS = 1_000_000;
+    /** A batch reads the sockets this often, which costs little, so that an urgent thread need not wait for its end. */
+    private static final long LISTEN_NANOS = 150_000;
+
     private static final long HOLD_UP_MEMORY_NANOS = 10_000_000;
     private static final long STAY_AWAKE_NANOS = 500_000;
     private static final int POSTED_PER_ROUND = 4_096;
@@ -48,7 +52,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final Thread thread = scheduler.newLoopThread(this::live);
     private final ManualIoEventLoop sockets;
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
-    private final Pacer pacer = new Pacer();
+    private final Pacer pacer = new Pacer(scheduler::noteCoreWait);
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -62,7 +66,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** When the sleep ends by itself. Guarded by the lock. */
     private long sleepDeadline;
 
-    /** When a thread last held a contended lock here. The loop thread's own. */
+    /** When a thread last left here with a contended lock. It only steers. */
     private long holdUpNanos;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
@@ -128,6 +132,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void expedite() {
+        holdUpNanos = nanoTime();
+        scheduler.wantLoopTurn();
+    }
+
+    @Override
     public Thread newThread(Runnable body, Gate gate) {
         return new Task(scheduler, body, gate).thread;
     }
@@ -135,6 +145,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     @Override
     public boolean sliceUsed() {
         return scheduler.sliceUsed();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return scheduler.isOverloaded();
     }
 
     @Override
@@ -238,15 +253,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
      * stays awake for that lock's next message, since waking takes longer than a hop. Returns how long to sleep then.
      */
     private long pace(long batchStart, long sleepNanos) {
-        if (scheduler.takeHoldUp()) {
-            holdUpNanos = batchStart;
-        }
-        long gap = pacer.gapNanos(batchStart, scheduler.leaderOs());
-        boolean lone = scheduler.takeStretches() < 2; // one caller who waits for each answer has nothing to merge
+        long gap = pacer.gapNanos(batchStart, scheduler.takeStretches(), scheduler.leaderOs());
         if (gap == 0) {
             return batchStart - holdUpNanos < STAY_AWAKE_NANOS ? 0 : sleepNanos;
         }
-        if (lone || batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
+        if (batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
             return sleepNanos;
         }
         long left = batchStart + gap - nanoTime();
@@ -263,11 +274,20 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private long runBatch(long start) {
         long now = start;
         long deadline = now + BATCH_NANOS;
-        scheduler.beginBatch(deadline);
+        scheduler.readmitRefused();
+        scheduler.noteTime(now);
         while (true) {
             runDue(now);
-            if (scheduler.hasReady()) {
+            while (scheduler.hasReady()) {
+                scheduler.runUntil(now + Math.min(LISTEN_NANOS, deadline - now));
                 Thread.yield();
+                now = nanoTime();
+                if (now - deadline >= 0 || !scheduler.hasReady()) {
+                    break;
+                }
+                sockets.runNonBlockingTasks(0);
+                sockets.run(NO_WAIT, NO_TASKS);
+                now = nanoTime();
             }
             try (var _ = lock()) {
                 while (!batchEnd.isEmpty()) {

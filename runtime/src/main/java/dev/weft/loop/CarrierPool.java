@@ -65,6 +65,10 @@ final class CarrierPool {
         return stuck < stuckLimit;
     }
 
+    int helpers() {
+        return helpers;
+    }
+
     boolean isCrowded() {
         return stuck >= USUAL_STUCK_LIMIT;
     }

@@ -29,8 +29,19 @@ public interface Loop {
     /** An unstarted virtual thread on this loop's first-in-first-out scheduler. Any thread may call this. */
     Thread newThread(Runnable body, Gate gate);
 
+    /**
+     * The caller, who holds the lock, has just sent off a thread that holds a contended lock. What the connections have
+     * is written without waiting for the batch to end, and the loop stays alert for the answer.
+     */
+    default void expedite() {}
+
     /** Whether the calling thread has used up its time slice, and should yield. Needs no lock. */
     default boolean sliceUsed() {
+        return false;
+    }
+
+    /** Whether threads have been waiting long for their turn here, for a while. */
+    default boolean isOverloaded() {
         return false;
     }
 

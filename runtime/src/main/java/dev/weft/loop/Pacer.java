@@ -1,57 +1,74 @@
 package dev.weft.loop;
 
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spaces a loop's batches out while the machine is short of cores. A wake-up and its system calls cost more than several
  * hops, so processes that each wake for every message mostly wait for one another's kernel time.
  *
- * <p>The gap doubles while the leader waits long for a core, and halves when it does not, so a machine with idle cores
- * pays no latency.
+ * <p>The gap follows how long the leader waits for a core, so a machine with idle cores pays no latency. Nor does a lone
+ * caller, who waits for each answer and so has nothing to merge.
  */
 final class Pacer {
     private static final long WINDOW_NANOS = 100_000_000;
-    private static final long SHORTEST_GAP_NANOS = 125_000;
+    private static final long SHORTEST_GAP_NANOS = 100_000;
     private static final long LONGEST_GAP_NANOS = 1_000_000;
 
-    /** With fewer batches in a window, there is nothing to merge. */
-    private static final int BUSY_BATCHES = 100;
+    /** The gap if the leader waits for a core as long as it has one. */
+    private static final long GAP_PER_WAIT_NANOS = 3_000_000;
 
-    /** Time spent waiting for a core, over time spent on one. */
-    private static final double SHORT_OF_CORES = 0.6;
+    /** With fewer stretches in a window, there is nothing to merge. */
+    private static final int BUSY_STRETCHES = 200;
 
-    private static final double CORES_TO_SPARE = 0.2;
+    /** How long a loop goes unpaced after pacing has merged nothing. */
+    private static final int IDLE_WINDOWS = 10;
 
+    private final DoubleConsumer onCoreWait;
     private @Nullable OsThread sampled;
     private OsThread.Usage usage = OsThread.Usage.NONE;
     private long windowStartNanos;
     private int batches;
+    private int stretches;
+    private int idleWindows;
     private long gapNanos;
 
-    /** How long after the start of the batch that has just ended the next may begin. */
-    long gapNanos(long now, OsThread leader) {
-        batches++;
+    /** {@code onCoreWait} hears, while threads run, the leader's time spent waiting for a core over its time on one. */
+    Pacer(DoubleConsumer onCoreWait) {
+        this.onCoreWait = onCoreWait;
+    }
+
+    /** How long after the start of the batch that has just ended, with that many stretches, the next may begin. */
+    long gapNanos(long now, int batchStretches, OsThread leader) {
+        batches += Math.min(1, batchStretches);
+        stretches += batchStretches;
         if (now - windowStartNanos >= WINDOW_NANOS) {
-            if (gapNanos > 0 || batches >= BUSY_BATCHES) {
-                adjust(leader);
+            if (gapNanos >= SHORTEST_GAP_NANOS && stretches < batches * 3 / 2) {
+                idleWindows = IDLE_WINDOWS;
+            }
+            double waiting = stretches == 0 ? 0 : sample(leader);
+            if (stretches >= BUSY_STRETCHES && idleWindows == 0) {
+                gapNanos += (Math.min(LONGEST_GAP_NANOS, (long) (waiting * GAP_PER_WAIT_NANOS)) - gapNanos) / 4;
+            } else {
+                idleWindows = Math.max(0, idleWindows - 1);
+                gapNanos = 0;
             }
             windowStartNanos = now;
             batches = 0;
+            stretches = 0;
         }
-        return gapNanos;
+        return gapNanos < SHORTEST_GAP_NANOS ? 0 : gapNanos;
     }
 
-    private void adjust(OsThread leader) {
+    private double sample(OsThread leader) {
         OsThread.Usage before = usage;
         usage = leader.usage();
-        if (leader == sampled) {
-            double waiting = (usage.waitNanos() - before.waitNanos()) / (1.0 + usage.runNanos() - before.runNanos());
-            if (waiting > SHORT_OF_CORES) {
-                gapNanos = Math.min(LONGEST_GAP_NANOS, Math.max(SHORTEST_GAP_NANOS, 2 * gapNanos));
-            } else if (waiting < CORES_TO_SPARE) {
-                gapNanos = gapNanos > SHORTEST_GAP_NANOS ? gapNanos / 2 : 0;
-            }
+        if (leader != sampled) {
+            sampled = leader;
+            return 0;
         }
-        sampled = leader;
+        double waiting = (usage.waitNanos() - before.waitNanos()) / (1.0 + usage.runNanos() - before.runNanos());
+        onCoreWait.accept(waiting);
+        return waiting;
     }
 }

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread that used up its slice goes to the pre-empted queue, which only <b>helpers</b> serve. So a thread that has
  * just woken never waits behind spinners, and the kernel shares the cores between the two kinds. Helpers serve the ready
- * queue too while its stretches are long on average, since the time then goes to the application and not the runtime.
+ * queue too while its stretches are long on average, since the time then goes to the application and not the runtime,
+ * but only as many as find a core: code that is not compiled yet is slow too, and more carriers only make it slower.
  *
- * <p>Urgent threads go first: one that has been interrupted, and one that holds a lock that others queue for. Otherwise a
- * lock would change hands once for each trip through the ready queue, and a backlog would feed itself.
+ * <p>Interrupted threads go first, even if the batch is over. Next come urgent ones, which hold a lock that others queue
+ * for. Otherwise a lock would change hands once for each trip through the ready queue, and a backlog would feed itself.
  *
  * <p>No wake-up is lost: a submitter queues and then reads whether the leader sleeps, and the leader says that it sleeps
  * and then reads the queue.
@@ -35,7 +36,19 @@ final class Scheduler {
     private static final int STRETCHES_IN_MEAN = 32;
 
     /** So that urgent threads cannot starve the rest. */
-    private static final int MOST_URGENT_IN_A_ROW = 8;
+    private static final int MOST_URGENT_IN_A_ROW = 4;
+
+    private static final int MOST_INTERRUPTED_IN_A_TURN = 64;
+
+    /** A process is overloaded if its ready threads all wait this long, and for longer than a hiccup takes to clear. */
+    private static final long LAG_NANOS = 50_000_000;
+
+    private static final long STANDING_NANOS = 40_000_000;
+
+    /** The leader's time spent waiting for a core, over its time on one. */
+    private static final double SHORT_OF_CORES = 0.5;
+
+    private static final double CORES_TO_SPARE = 0.15;
 
     /** One is too few: a slice is wall time, so a carrier that loses its core may get nothing done in it. */
     private static final int HURRIED_STRETCHES = 4;
@@ -49,6 +62,7 @@ final class Scheduler {
     private final Runnable wakeLoop;
     private final Queue<Task> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
+    private final Queue<Task> interrupted = new ConcurrentLinkedQueue<>();
     private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
 
     /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
@@ -62,8 +76,8 @@ final class Scheduler {
 
     private volatile @Nullable OsThread leaderOs;
 
-    /** Set whenever a thread that holds others up is submitted. It only steers. */
-    private boolean sawHoldUp;
+    /** The loop's thread is wanted as soon as the urgent threads have run. It only steers. */
+    private boolean turnWanted;
 
     /** The leader's own. */
     private int urgentInARow;
@@ -71,10 +85,18 @@ final class Scheduler {
     private int stretches;
 
     private volatile boolean leaderParked;
-    private volatile long batchDeadline;
+    private volatile long turnDeadline;
 
     /** Updated without care for races: it only steers. */
     private long meanStretchNanos;
+
+    /** The loop's last look at the clock, and its last look that found no long wait in the queue. They only steer. */
+    private long coarseNanos = System.nanoTime();
+
+    private long promptNanos = coarseNanos;
+
+    /** How many helpers may serve the ready queue. It only steers. */
+    private int readyHelpers = 1;
 
     /** {@code wakeLoop} ends the loop thread's wait for sockets, if it is in one. */
     Scheduler(Runnable wakeLoop, Consumer<Throwable> onBug) {
@@ -99,19 +121,43 @@ final class Scheduler {
     }
 
     void submit(Task task) {
-        boolean holdsUp = task.gate.isUrgent();
-        if (holdsUp) {
-            sawHoldUp = true;
-        }
-        (holdsUp || task.thread.isInterrupted() ? urgent : ready).add(task);
+        task.queuedNanos = coarseNanos;
+        (task.hurriedStretches > 0 ? interrupted : task.gate.isUrgent() ? urgent : ready).add(task);
         wakeLeader();
     }
 
-    /** Whether a thread that holds others up has been submitted since the last call. */
-    boolean takeHoldUp() {
-        boolean saw = sawHoldUp;
-        sawHoldUp = false;
-        return saw;
+    /** The thread was started or woken. */
+    void submitWoken(Task task) {
+        if (task.thread.isInterrupted()) {
+            task.hurriedStretches = HURRIED_STRETCHES;
+        }
+        submit(task);
+    }
+
+    /** The leader has lately waited this long for a core, for each unit of time on one. */
+    void noteCoreWait(double share) {
+        if (share > SHORT_OF_CORES) {
+            readyHelpers /= 2;
+        } else if (share < CORES_TO_SPARE) {
+            readyHelpers = Math.min(pool.cores, 2 * readyHelpers + 1);
+        }
+    }
+
+    /** Called by the loop's thread, often while threads are ready. */
+    void noteTime(long now) {
+        coarseNanos = now;
+        Task first = ready.peek();
+        if (first == null || now - first.queuedNanos < LAG_NANOS) {
+            promptNanos = now;
+        }
+    }
+
+    boolean isOverloaded() {
+        return coarseNanos - promptNanos > STANDING_NANOS;
+    }
+
+    void wantLoopTurn() {
+        turnWanted = true;
     }
 
     /** How many threads the leader has taken up since the last call. */
@@ -134,7 +180,7 @@ final class Scheduler {
 
     /** Whether the leader has a thread to run. */
     boolean hasReady() {
-        return !(ready.isEmpty() && urgent.isEmpty()) && pool.hasRoom();
+        return !(ready.isEmpty() && urgent.isEmpty() && interrupted.isEmpty()) && pool.hasRoom();
     }
 
     boolean hasRefused() {
@@ -142,17 +188,18 @@ final class Scheduler {
     }
 
     boolean hasWaiting() {
-        return !ready.isEmpty() || !urgent.isEmpty() || !preempted.isEmpty();
+        return !ready.isEmpty() || !urgent.isEmpty() || !interrupted.isEmpty() || !preempted.isEmpty();
     }
 
+    /** Whether one more helper would have work. */
     boolean hasWorkForHelpers() {
-        return !preempted.isEmpty() || (isComputeBound() && !ready.isEmpty());
+        return !preempted.isEmpty() || needsReadyHelpers(pool.helpers() + 1);
     }
 
     /** The leader comes back to the loop's thread at the deadline, or when nothing is ready. */
-    void beginBatch(long deadline) {
-        batchDeadline = deadline;
-        readmitRefused();
+    void runUntil(long deadline) {
+        turnDeadline = deadline;
+        turnWanted = false;
     }
 
     boolean sliceUsed() {
@@ -227,14 +274,23 @@ final class Scheduler {
             } else if (!hasReady()) {
                 awaitWork();
             }
+            for (int left = MOST_INTERRUPTED_IN_A_TURN; left > 0 && !interrupted.isEmpty() && pool.hasRoom(); left--) {
+                if (!run(carrier, interrupted.remove(), System.nanoTime())) {
+                    return;
+                }
+            }
             long now = System.nanoTime();
-            for (Task task = takeReady(); task != null; task = now - batchDeadline < 0 ? takeReady() : null) {
+            for (Task task = takeReady(); task != null; task = isTurnDue(now) ? null : takeReady()) {
                 if (!run(carrier, task, now)) {
                     return;
                 }
                 now = account(now);
             }
         }
+    }
+
+    private boolean isTurnDue(long now) {
+        return now - turnDeadline >= 0 || (turnWanted && urgent.isEmpty());
     }
 
     /** Reached only while the loop's thread waits for a lock. */
@@ -248,12 +304,12 @@ final class Scheduler {
     }
 
     private void help(Carrier carrier) {
-        while (!pool.isStopped() && hasWorkForHelpers()) {
+        while (!pool.isStopped() && (!preempted.isEmpty() || needsReadyHelpers(pool.helpers()))) {
             Task task = preempted.poll();
             if (task != null && task.claim() && !run(carrier, task, System.nanoTime())) {
                 return;
             }
-            task = isComputeBound() ? ready.poll() : null;
+            task = needsReadyHelpers(pool.helpers()) ? ready.poll() : null;
             if (task != null) {
                 long start = System.nanoTime();
                 if (!run(carrier, task, start)) {
@@ -273,7 +329,7 @@ final class Scheduler {
         if (task == null) {
             task = ready.poll();
         }
-        if (isComputeBound() && !ready.isEmpty()) {
+        if (needsReadyHelpers(pool.helpers() + 1)) {
             pool.recruitHelper();
         }
         stretches += task == null ? 0 : 1;
@@ -334,11 +390,11 @@ final class Scheduler {
         return now;
     }
 
-    private boolean isComputeBound() {
-        return meanStretchNanos > COMPUTE_BOUND_NANOS && pool.cores > 1;
+    private boolean needsReadyHelpers(int count) {
+        return meanStretchNanos > COMPUTE_BOUND_NANOS && pool.cores > 1 && count <= readyHelpers && !ready.isEmpty();
     }
 
-    private void readmitRefused() {
+    void readmitRefused() {
         for (Task task = refused.poll(); task != null; task = refused.poll()) {
             ready.add(task);
         }

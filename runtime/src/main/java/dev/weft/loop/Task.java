@@ -47,6 +47,9 @@ final class Task implements Executor {
     /** In the scheduler's map of pre-empted threads. Belongs to the carrier that has the task. */
     boolean listed;
 
+    /** About when it was last queued. */
+    long queuedNanos;
+
     private final Scheduler scheduler;
     private volatile int state;
     private @Nullable Runnable continuation;
@@ -66,7 +69,7 @@ final class Task implements Executor {
         for (int seen = state; seen == OFF || seen == MOUNTED; seen = state) {
             if (STATE.compareAndSet(this, seen, seen == OFF ? QUEUED : AGAIN)) {
                 if (seen == OFF) {
-                    scheduler.submit(this);
+                    scheduler.submitWoken(this);
                 }
                 return;
             }

@@ -95,13 +95,17 @@ final class Bodies implements Application {
             }
             return messages.returned(result, operation.resultName);
         } catch (Throwable thrown) {
-            if (thrown instanceof ThreadFailedError failed && frame.isDead()) {
-                throw failed; // a dead thread sends no reply, and thousands die at once
-            }
-            return failure(thrown);
+            return failureIn(frame, thrown);
         } finally {
             identity.left();
         }
+    }
+
+    private byte[] failureIn(Frame frame, Throwable thrown) {
+        if (thrown instanceof ThreadFailedError failed && frame.isDead()) {
+            throw failed; // a dead thread sends no reply, and thousands die at once
+        }
+        return failure(thrown);
     }
 
     @Override

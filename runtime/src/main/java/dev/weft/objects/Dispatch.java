@@ -79,7 +79,10 @@ final class Dispatch {
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
         Tasks.checkpoint();
-        byte[] reply = threads.call(target.ref, messages.request(operation, arguments));
+        return result(target, operation, threads.call(target.ref, messages.request(operation, arguments)));
+    }
+
+    private @Nullable Object result(Identity target, Operation operation, byte[] reply) throws Throwable {
         if (Messages.isThrown(reply)) {
             throw Traces.stitch(messages.thrown(reply), operation);
         }

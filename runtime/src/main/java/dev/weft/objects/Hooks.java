@@ -30,9 +30,14 @@ public final class Hooks {
 
     private static final Use[] USES = Use.values();
 
+    // Linked here, since compiled code that reaches an unlinked lambda is thrown away, in every thread parked in it.
+    private static final Consumer<Threads> POLL = Threads::poll;
+    private static final Consumer<Threads> POLL_IN_HANDLER = Threads::pollInHandler;
+
     static {
         PLAIN.written = -1;
         PLAIN.reached = -1;
+        PLAIN.filled = -1;
         PLAIN.glanced = -1;
     }
 
@@ -157,6 +162,12 @@ public final class Hooks {
     public static void reached(Frame frame, long mask) {
         if ((frame.reached & mask) != mask) {
             frame.reached |= mask;
+        }
+    }
+
+    public static void filled(Frame frame, long mask) {
+        if ((frame.filled & mask) != mask) {
+            frame.filled |= mask;
         }
     }
 
@@ -336,7 +347,7 @@ public final class Hooks {
 
     public static void poll() {
         if (Attention.wanted()) {
-            tell(Threads::poll);
+            tell(POLL);
         }
     }
 
@@ -349,13 +360,13 @@ public final class Hooks {
 
     public static void pollInHandler() {
         if (Attention.wanted()) {
-            tell(Threads::pollInHandler);
+            tell(POLL_IN_HANDLER);
         }
     }
 
     /** After a call that may have blocked in the JDK, for so long that the process has lost its lease. */
     public static void woke() {
-        tell(Threads::poll);
+        tell(POLL);
     }
 
     /** Takes and gives whether this run of the calling method has been exposed. */

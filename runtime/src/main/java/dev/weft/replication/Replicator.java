@@ -27,6 +27,9 @@ public final class Replicator implements Shards {
 
     private static final int CHANGE_BUFFER_BYTES = 1 << 20;
 
+    /** A shorter message has too few records for their cache misses to overlap. */
+    private static final int LOOKAHEAD_BYTES = 300;
+
     private final Membership membership;
     private final StoredMemory memory;
     private final Site site;
@@ -246,6 +249,15 @@ public final class Replicator implements Shards {
     }
 
     private void receive(long from, In message) {
+        if (message.remaining() > LOOKAHEAD_BYTES) {
+            deliver(from, new In(message.array(), message.position(), message.remaining()), true);
+            site.store.fetchExpected();
+        }
+        deliver(from, message, false);
+    }
+
+    /** A dry run only tells the store which records are coming. */
+    private void deliver(long from, In message, boolean dry) {
         while (message.remaining() > 0) {
             Item item = Item.read(message);
             Replica replica = replicas[message.count()];
@@ -256,7 +268,11 @@ public final class Replicator implements Shards {
             if (replica == null) {
                 continue;
             }
-            if (item == Item.PROBE) {
+            if (dry) {
+                if (item == Item.RECORD) {
+                    replica.copy().expect(message.array(), offset, length);
+                }
+            } else if (item == Item.PROBE) {
                 probed(replica, from, session, (int) number);
             } else if (item.isForLeader()) {
                 if (replica.leader != null) {

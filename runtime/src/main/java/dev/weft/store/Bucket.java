@@ -23,6 +23,8 @@ final class Bucket {
     static final int MAX_BYTES = PAGE_BYTES / 8 * 7;
 
     private static final int HEADER = 8;
+    private static final int CACHE_LINE = 64;
+    private static final int TOUCHED_BYTES = 7 * CACHE_LINE;
     private static final int MAX_ENTRIES = 352;
 
     final int depth;
@@ -108,17 +110,53 @@ final class Bucket {
 
     private void put(int found, int hash, Slice key, Slice inline, @Nullable Large own) {
         int slot = found;
-        if (slot >= 0 && (inline.length() > room(entry(slot)) || inline.length() + 64 < room(entry(slot)) / 2)) {
+        int room = inline.length();
+        if (slot >= 0 && !suits(slot, inline.length())) {
+            room = Math.min(MAX_INLINE, room + room / 8); // a value whose length has changed will change again
             remove(slot);
             slot = -1;
         }
         if (slot < 0) {
-            slot = insert(hash, key, roomFor(inline.length()));
+            slot = insert(hash, key, roomFor(room));
         }
         int entry = entry(slot);
         Bytes.setI32(data, entry + 4, inline.length() << 16 | room(entry));
         inline.copyTo(data, entry + HEADER + key.length());
         setLarge(slot, own);
+    }
+
+    /** Changes an inline value's length and keeps its bytes, if its room suits that length. */
+    boolean resize(int slot, int length) {
+        boolean fits = large(slot) == null && suits(slot, length);
+        if (fits) {
+            Bytes.setI32(data, entry(slot) + 4, length << 16 | room(entry(slot)));
+        }
+        return fits;
+    }
+
+    private boolean suits(int slot, int length) {
+        int room = room(entry(slot));
+        return length <= room && length + 64 >= room / 2;
+    }
+
+    /** The first step of a search, for {@link Lookahead}. */
+    long firstSlot(int hash) {
+        return slots[hash & (slots.length - 1)];
+    }
+
+    /** Reads the memory in which the entry with that hash probably lies, without waiting for any of it. */
+    int touch(int hash) {
+        int mask = slots.length - 1;
+        int slot = hash & mask;
+        while (slots[slot] != 0 && hash(slot) != hash) {
+            slot = (slot + 1) & mask;
+        }
+        int sum = 0;
+        int from = Math.max(0, entry(slot));
+        for (int at = from; at < Math.min(end, from + TOUCHED_BYTES); at += CACHE_LINE) {
+            sum += data[at];
+        }
+        return sum;
     }
 
     void remove(int slot) {

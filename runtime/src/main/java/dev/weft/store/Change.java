@@ -66,7 +66,7 @@ final class Change {
         }
         int length = in.count();
         Slice steps = Slice.next(in, in.remaining());
-        if (Delta.check(steps, bucket.value(slot).length(), length)) {
+        if (Delta.check(steps, bucket.value(slot).length(), length) && table.resize(bucket, slot, length)) {
             Delta.apply(steps, null, bucket.writableValue(slot));
         } else {
             Slice value = Slice.of(new byte[length]);

@@ -113,7 +113,7 @@ final class Delta {
     /** Checks the steps against both lengths. True if they leave every run where it is. */
     static boolean check(Slice steps, int oldLength, int newLength) {
         In in = steps.in();
-        boolean inPlace = oldLength == newLength;
+        boolean inPlace = true;
         long at = 0;
         while (in.remaining() > 0) {
             at += Slice.read(in).length();

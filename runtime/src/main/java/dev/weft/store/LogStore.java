@@ -35,6 +35,7 @@ public final class LogStore implements Store, Closeable {
     private final @Nullable Damage damage;
     private final Int2ObjectOpenHashMap<LoggedCopy> copies = new Int2ObjectOpenHashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
+    private final Lookahead lookahead = new Lookahead();
     private Closeable resources = () -> {};
 
     private LogStore(Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
@@ -132,6 +133,11 @@ public final class LogStore implements Store, Closeable {
     public void setMeta(byte[] meta) {
         contents.meta = meta.clone();
         contents.metaBase = log.append(RecordType.NODE_META, 0, 0, Slice.of(meta));
+    }
+
+    @Override
+    public void fetchExpected() {
+        lookahead.fetch();
     }
 
     @Override
@@ -251,6 +257,11 @@ public final class LogStore implements Store, Closeable {
         @Override
         public void describe(Ref ref, byte @Nullable [] value, Out change) {
             Change.describe(state.table, ref, value, change);
+        }
+
+        @Override
+        public void expect(byte[] change, int offset, int length) {
+            lookahead.add(state.table, new Slice(change, offset, length));
         }
 
         @Override

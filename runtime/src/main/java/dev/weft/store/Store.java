@@ -33,6 +33,9 @@ public interface Store {
 
     void setMeta(byte[] meta);
 
+    /** Loads into the processor's cache what {@link Copy#expect} has named. */
+    void fetchExpected();
+
     /** The log position after the newest change. */
     long appended();
 
@@ -93,6 +96,9 @@ public interface Store {
 
         /** Writes the change that would set the value, or with null delete it. Changes nothing itself. */
         void describe(Ref ref, byte @Nullable [] value, Out change);
+
+        /** Says that this change is about to be applied. Only speed depends on it. */
+        void expect(byte[] change, int offset, int length);
 
         /**
          * Applies a change that was described against the same value as this copy has, and takes the stamp. A change of

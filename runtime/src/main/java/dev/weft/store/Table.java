@@ -70,6 +70,14 @@ final class Table {
         }
     }
 
+    /** As {@link Bucket#resize}. */
+    boolean resize(Bucket bucket, int slot, int length) {
+        int before = bucket.value(slot).length();
+        boolean fits = length == before || bucket.resize(slot, length);
+        bytes += fits ? length - before : 0;
+        return fits;
+    }
+
     void remove(int hash, Slice key) {
         Bucket bucket = bucket(hash);
         int slot = bucket.find(hash, key);

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a thread to an object's owner and back. A member that does not own the object redirects the caller and never
@@ -41,84 +42,104 @@ final class Calls {
             if (route.isHere()) {
                 return site.operations.run(strand, op, route, payload);
             }
-            if (site.causality.beforeLeaving(strand)) {
-                route.waited();
-            }
             Reply reply = callOut(strand, route, payload);
-            switch (reply.kind()) {
-                case MOVED -> route.redirect(reply.number());
-                case REFUSED -> throw new RefusedError(reply.text());
-                case DONE, FAILED -> {
-                    return reply;
-                }
-            }
-            if (bounces > 1) {
-                strand.pause(Limits.MILLI); // two members each name the other while an object passes between them
+            if (isFinal(strand, route, reply, bounces)) {
+                return reply;
             }
         }
+    }
+
+    private static boolean isFinal(Strand strand, Route route, Reply reply, int bounces) {
+        if (reply.kind() == Reply.Kind.REFUSED) {
+            throw new RefusedError(reply.text());
+        }
+        if (reply.kind() != Reply.Kind.MOVED) {
+            return true;
+        }
+        route.redirect(reply.number());
+        if (bounces > 1) {
+            strand.pause(Limits.MILLI); // two members each name the other while an object passes between them
+        }
+        return false;
     }
 
     private Reply callOut(Strand strand, Route route, byte[] payload) {
+        Strand.Outcall call = depart(strand, route, payload);
+        if (call == null) {
+            return Reply.of(Reply.Kind.MOVED, 0);
+        }
+        try {
+            strand.await(call);
+            while (!call.answered) {
+                serve(strand);
+                strand.await(call);
+            }
+        } finally {
+            endCall(strand, route, call);
+        }
+        awaitSaves(strand, call);
+        return Objects.requireNonNull(call.reply);
+    }
+
+    /** Null if the owner has gone meanwhile. */
+    private Strand.@Nullable Outcall depart(Strand strand, Route route, byte[] payload) {
+        if (site.causality.beforeLeaving(strand)) {
+            route.waited();
+        }
         long target = route.owner;
-        Strand.Outcall call;
-        int size;
         try (var _ = site.loop.lock()) {
             strand.checkAlive();
             if (site.isGone(target)) {
-                return Reply.of(Reply.Kind.MOVED, 0);
+                return null;
             }
-            size = strand.footprint.size();
+            int before = strand.footprint.size();
             if (strand.footprint.through(site.self) == 0) {
                 strand.footprint.push(site.self, 0);
             }
-            call = new Strand.Outcall(target, strand.outcall, strand.footprint.size(), route.op == Op.ENTER);
+            Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
             strand.outcall = call;
             count(target, 1);
-            site.ledger.gossip(target);
-            site.send(
+            int delay = site.deadlines.leaving(strand, call, route);
+            Baggage baggage = strand.depart();
+            sendHead(
+                    strand,
                     target,
-                    new Call(
-                            strand.id,
-                            strand.depth,
-                            site.deadlines.leaving(strand, call, route),
-                            strand.footprint,
-                            strand.depart(),
-                            route.op,
-                            route.ref,
-                            payload));
+                    new Call(strand.id, strand.depth, delay, strand.footprint, baggage, route.op, route.ref, payload));
+            return call;
         }
-        Reply reply = awaitReply(strand, route, call, size);
-        if (call.timed) {
-            strand.resume(); // the wait for the callee's saves counts too
-            call.timed = false;
-        }
-        return reply;
     }
 
-    /** {@code size} is the footprint's from before the call. */
-    private Reply awaitReply(Strand strand, Route route, Strand.Outcall call, int size) {
-        long target = call.target;
-        boolean entered = false;
-        try {
-            while (true) {
-                strand.await(() -> call.reply != null || strand.incoming != null);
-                if (call.reply != null) {
-                    entered = route.op == Op.ENTER && call.reply.kind() == Reply.Kind.DONE;
-                    return call.reply;
-                }
-                serve(strand);
+    private void endCall(Strand strand, Route route, Strand.Outcall call) {
+        try (var _ = site.loop.lock()) {
+            boolean entered = call.enters
+                    && call.answered
+                    && Objects.requireNonNull(call.reply).kind() == Reply.Kind.DONE;
+            strand.outcall = call.outer;
+            // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
+            strand.footprint.truncate(entered ? call.footprint : call.footprintBefore);
+            count(call.target, -1);
+            strand.incoming = null;
+            if (entered) {
+                strand.footprint.push(call.target, strand.nameOf(route.ref));
             }
-        } finally {
-            try (var _ = site.loop.lock()) {
-                strand.outcall = call.outer;
-                // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
-                strand.footprint.truncate(entered ? call.footprint : size);
-                count(target, -1);
-                strand.incoming = null;
-                if (entered) {
-                    strand.footprint.push(target, strand.nameOf(route.ref));
-                }
-            }
+        }
+    }
+
+    /** For a call that has a deadline, the wait for the callee's saves counts too. */
+    private static void awaitSaves(Strand strand, Strand.Outcall call) {
+        if (call.timed) {
+            strand.resume();
+            call.timed = false;
+        }
+    }
+
+    /** A contended lock is held for as long as its holder travels, so that holder waits for no batch. */
+    private void sendHead(Strand strand, long to, Message message) {
+        site.send(to, message);
+        site.ledger.gossip(to);
+        if (strand.isUrgent()) {
+            site.ledger.tell(to);
+            site.links.expedite(to);
         }
     }
 
@@ -133,6 +154,7 @@ final class Calls {
             return;
         }
         strand.outcall.reply = message.reply();
+        warnIfOverloaded(strand);
         strand.arrive(message.baggage());
 
         site.fence.checkAnchors(strand);
@@ -153,7 +175,8 @@ final class Calls {
         strand.footprint = call.footprint();
         strand.incoming = call;
         strand.caller = from;
-        strand.calledNanos = site.loop.nanoTime();
+        warnIfOverloaded(strand);
+
         if (call.delayMillis() > 0) {
             site.deadlines.arrived(strand, from, call.ref());
         }
@@ -173,16 +196,21 @@ final class Calls {
                 strand.await(() -> strand.incoming != null);
             }
         } catch (ThreadFailedError e) {
-            try (var _ = site.loop.lock()) {
-                strand.incoming = null;
-                strand.thread = null;
-            }
+            abandon(strand);
         }
     }
 
-    /** Overload is met where threads start, so the origin of a call that waited long for its turn hears of it. */
-    private void warnOrigin(long origin) {
-        if (warned.add(origin)) {
+    private void abandon(Strand strand) {
+        try (var _ = site.loop.lock()) {
+            strand.incoming = null;
+            strand.thread = null;
+        }
+    }
+
+    /** Overload is met where threads start, so a thread's origin hears of it. */
+    private void warnIfOverloaded(Strand strand) {
+        long origin = strand.id.origin();
+        if (site.loop.isOverloaded() && warned.add(origin)) {
             site.send(origin, Links.Lane.URGENT, new Overloaded());
             site.loop.schedule(Limits.HOLD_BACK_NANOS / 2, () -> warned.remove(origin));
         }
@@ -196,31 +224,38 @@ final class Calls {
         strand.depth = call.depth();
         Reply reply;
         try {
-            Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
-            strand.await(() -> {
-                if (strand.incoming != null
-                        && route.sinceNanos + call.delayMillis() * Limits.MILLI - strand.calledNanos
-                                > Limits.LAG_NANOS) {
-                    warnOrigin(strand.id.origin());
-                }
-                strand.incoming = null;
-                return route.find();
-            });
+            Route route = takeUp(strand, call);
             reply = route.isHere()
                     ? site.operations.run(strand, call.op(), route, call.payload())
                     : Reply.of(Reply.Kind.MOVED, route.owner);
         } catch (RuntimeException | Error e) {
-            strand.checkAlive();
-            reply = Reply.of(Reply.Kind.REFUSED, e instanceof RefusedError ? "" + e.getMessage() : e.toString());
+            reply = refusal(strand, e);
         } finally {
             strand.depth = depth;
         }
+        return answer(strand, caller, reply);
+    }
+
+    private Route takeUp(Strand strand, Call call) {
+        Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
+        strand.await(() -> {
+            strand.incoming = null;
+            return route.find();
+        });
+        return route;
+    }
+
+    private static Reply refusal(Strand strand, Throwable thrown) {
+        strand.checkAlive();
+        return Reply.of(
+                Reply.Kind.REFUSED, thrown instanceof RefusedError ? "" + thrown.getMessage() : thrown.toString());
+    }
+
+    private boolean answer(Strand strand, long caller, Reply reply) {
         site.causality.beforeLeaving(strand);
-        Reply answer = reply;
         boolean[] stays = {true};
         strand.await(() -> {
-            site.ledger.gossip(caller);
-            site.send(caller, new Return(strand.id, strand.depart(), answer));
+            sendHead(strand, caller, new Return(strand.id, strand.depart(), reply));
             stays[0] = headLeft(strand);
             return true;
         });

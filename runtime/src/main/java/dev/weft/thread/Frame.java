@@ -17,6 +17,9 @@ public final class Frame {
     /** The fields whose mutable contents were reached, and so may have changed, since the last save. */
     public long reached;
 
+    /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
+    public long filled;
+
     /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
     public long glanced;
 
@@ -135,13 +138,19 @@ public final class Frame {
     }
 
     long marked() {
-        return written | reached | aliased;
+        return written | changed() | aliased;
+    }
+
+    /** The fields whose contents may have changed since the last save. */
+    long changed() {
+        return reached | filled;
     }
 
     void markSaved() {
         aliased |= reached;
         written = 0;
         reached = 0;
+        filled = 0;
         before = null;
     }
 }

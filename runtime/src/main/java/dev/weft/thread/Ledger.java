@@ -339,8 +339,15 @@ final class Ledger {
                     new AskSaved(questions.removeFirst().toLongArray()));
         }
         while (!answers.isEmpty()) {
-            site.send(
-                    answers.firstLongKey(), new TellSaved(answers.removeFirst().toLongArray()));
+            tell(answers.firstLongKey());
+        }
+    }
+
+    /** Sends the peer what has been gathered for it. */
+    void tell(long peer) {
+        LongArrayList pairs = answers.remove(peer);
+        if (pairs != null) {
+            site.send(peer, new TellSaved(pairs.toLongArray()));
         }
     }
 

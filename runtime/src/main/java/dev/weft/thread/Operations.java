@@ -42,13 +42,17 @@ final class Operations {
                 default -> throw new IllegalArgumentException(op + " is for a shard");
             };
         } finally {
-            try {
-                site.loans.awaitStamp(strand, cell);
-            } finally {
-                try (var _ = site.loop.lock()) {
-                    site.meters.served(route);
-                    site.cells.leave(cell);
-                }
+            finish(strand, cell, route);
+        }
+    }
+
+    private void finish(Strand strand, Cell cell, Route route) {
+        try {
+            site.loans.awaitStamp(strand, cell);
+        } finally {
+            try (var _ = site.loop.lock()) {
+                site.meters.served(route);
+                site.cells.leave(cell);
             }
         }
     }
@@ -64,13 +68,14 @@ final class Operations {
             } finally {
                 site.monitors.exit(strand, cell);
             }
-        } catch (Thrown e) {
-            strand.checkAlive();
-            return site.app.failure(Objects.requireNonNull(e.getCause()));
         } catch (RuntimeException | Error e) {
-            strand.checkAlive();
-            return site.app.failure(e);
+            return failure(strand, e);
         }
+    }
+
+    private byte[] failure(Strand strand, Throwable thrown) {
+        strand.checkAlive();
+        return site.app.failure(thrown instanceof Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
     }
 
     /** The body is made first: a constructor may take the monitor, so nobody who holds it may wait for one. */

@@ -23,10 +23,11 @@ final class Origin {
     private long lastNumber;
     private int live;
     private int notBegun;
-    private int holdsBack;
+    private final Admission admission;
 
     Origin(Site site) {
         this.site = site;
+        this.admission = new Admission(site.loop.nanoTime());
     }
 
     /** Makes the calling Java thread a logical thread. */
@@ -40,17 +41,17 @@ final class Origin {
 
     /** Overload is met here, where a thread starts, and never in mid-chain. */
     boolean admits() {
-        return holdsBack == 0 && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
+        return admission.admits(site.loop.nanoTime()) && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
     }
 
     /** A node is overloaded. */
     void holdBack() {
-        holdsBack++;
-        site.loop.schedule(Limits.HOLD_BACK_NANOS, () -> holdsBack--);
+        admission.overloaded(site.loop.nanoTime());
     }
 
     Life start(@Nullable String name, Callable<?> task, Function<Threads.Outcome, byte[]> outcomeEncoder) {
         encoder = outcomeEncoder;
+        admission.started();
         return Objects.requireNonNull(spawn(name, strand -> task).life);
     }
 
@@ -83,15 +84,23 @@ final class Origin {
         Object value = null;
         Throwable thrown = null;
         try {
-            try (var _ = site.loop.lock()) {
-                notBegun--;
-            }
-            strand.checkAlive();
-            strand.label();
+            begin(strand);
             value = task.call();
         } catch (Throwable e) {
             thrown = e;
         }
+        finish(strand, value, thrown);
+    }
+
+    private void begin(Strand strand) {
+        try (var _ = site.loop.lock()) {
+            notBegun--;
+        }
+        strand.checkAlive();
+        strand.label();
+    }
+
+    private void finish(Strand strand, @Nullable Object value, @Nullable Throwable thrown) {
         try (var _ = site.loop.lock()) {
             live--;
             Life life = Objects.requireNonNull(strand.life);
@@ -121,6 +130,9 @@ final class Origin {
             return;
         }
         life.end(value, thrown);
+        if (thrown instanceof ThreadFailedError) {
+            admission.failed(site.loop.nanoTime());
+        }
         site.meters.ended(life);
         obituaries.add(life);
         if (life.joiners != null) {

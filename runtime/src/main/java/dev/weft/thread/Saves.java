@@ -78,7 +78,7 @@ final class Saves {
     /** A call is no release, so a change made only through an earlier read of a field may wait for the return. */
     void calling(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && (frame.written | frame.reached) != 0) {
+        if (frame != null && (frame.written | frame.changed()) != 0) {
             checkpoint(strand);
         }
     }
@@ -113,7 +113,7 @@ final class Saves {
     /** Of the fields that both sides reached, the frame owns those that changed during its call. */
     private long ownFields(Frame frame, long others) {
         long own = frame.written | (frame.marked() & ~others);
-        long both = frame.reached & others & ~own;
+        long both = frame.changed() & others & ~own;
         byte[] before = frame.before;
         if (before == null) {
             return both == 0 ? own : own | (both & site.app.concurrentFields(frame.body()));
@@ -305,7 +305,7 @@ final class Saves {
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 if (frame.strand != culprit && frame.strand.death == null) {
-                    kept |= frame.written | (frame.strand == cell.holder ? frame.reached : 0);
+                    kept |= frame.written | (frame.strand == cell.holder ? frame.changed() : 0);
                 }
             }
             return cell.holder == null || cell.holder == culprit ? kept : kept | cell.heldTouched;

@@ -54,7 +54,7 @@ final class Site {
     final Interrupts interrupts = new Interrupts(this);
     final Fence fence = new Fence(this);
     final Rollbacks rollbacks = new Rollbacks(this);
-    final Origin origin = new Origin(this);
+    final Origin origin;
     final Joins joins = new Joins(this);
     final Causality causality = new Causality(this);
     final Meters meters;
@@ -80,6 +80,7 @@ final class Site {
         this.shards = shards;
         this.app = runtime.application();
         this.self = membership.self();
+        this.origin = new Origin(this);
         this.meters = new Meters(this);
         this.cells = new Cells(this);
         this.loans = new Loans(this);

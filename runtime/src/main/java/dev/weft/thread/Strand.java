@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  * that a callback runs on top of the call that led to it. Fields are guarded by the loop lock unless they say otherwise.
  */
 final class Strand implements Loop.Gate {
-    /** A call to another member that has not returned. */
-    static final class Outcall {
+    /** A call to another member that has not returned. As a step, it is done once the head is back here. */
+    final class Outcall implements BooleanSupplier {
         final long target;
         final @Nullable Outcall outer;
 
         /** The footprint's size when the call left. */
         final int footprint;
+
+        /** Its size before this member's own entry was added for the call. */
+        final int footprintBefore;
 
         /** It asks for a monitor, so its target matters even after the reply, until the footprint has the hold. */
         final boolean enters;
@@ -35,11 +38,21 @@ final class Strand implements Loop.Gate {
         /** See {@link Deadlines}. The strand's own thread clears it without the lock. */
         boolean timed;
 
-        Outcall(long target, @Nullable Outcall outer, int footprint, boolean enters) {
+        /** The thread has taken the reply, alive. */
+        boolean answered;
+
+        Outcall(long target, int footprintBefore, boolean enters) {
             this.enters = enters;
             this.target = target;
-            this.outer = outer;
-            this.footprint = footprint;
+            this.outer = outcall;
+            this.footprint = Strand.this.footprint.size();
+            this.footprintBefore = footprintBefore;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            answered = reply != null;
+            return answered || incoming != null;
         }
     }
 
@@ -66,7 +79,6 @@ final class Strand implements Loop.Gate {
     Message.@Nullable Call incoming;
 
     long caller;
-    long calledNanos;
 
     /** Written by the strand's own thread, under the lock. */
     @Nullable
@@ -163,14 +175,16 @@ final class Strand implements Loop.Gate {
      * @throws ThreadFailedError if the thread is dead
      */
     void await(BooleanSupplier step) {
-        block(() -> {
-            checkAlive();
-            if (site.membership.leased()) {
-                return (frame == null || site.causality.meet(this, frame.cell)) && step.getAsBoolean();
-            }
-            site.stall(this);
-            return false;
-        });
+        parkUntil(step, true);
+    }
+
+    private boolean mayRun() {
+        checkAlive();
+        if (site.membership.leased()) {
+            return frame == null || site.causality.meet(this, frame.cell);
+        }
+        site.stall(this);
+        return false;
     }
 
     /** Comes before application code goes on after anything that may have brought the strand new dependencies. */
@@ -184,23 +198,32 @@ final class Strand implements Loop.Gate {
 
     /** As {@link #await}, whether or not the thread is alive and the lease runs. */
     void block(BooleanSupplier step) {
-        while (!tryStep(step)) {
+        parkUntil(step, false);
+    }
+
+    private void parkUntil(BooleanSupplier step, boolean alive) {
+        while (!tryStep(step, alive)) {
             steps = 0;
             LockSupport.park(this);
         }
-        while (mustKeepOut()) {
-            Thread.yield();
-        }
     }
 
-    private boolean tryStep(BooleanSupplier step) {
+    private boolean tryStep(BooleanSupplier step, boolean alive) {
+        boolean done = tryLocked(step, alive);
+        while (done && mustKeepOut()) {
+            Thread.yield();
+        }
+        return done;
+    }
+
+    private boolean tryLocked(BooleanSupplier step, boolean alive) {
         try (var _ = site.loop.lock()) {
             boolean done = true;
             try {
                 if (blocked) {
                     collectInterrupt();
                 }
-                done = step.getAsBoolean();
+                done = (!alive || mayRun()) && step.getAsBoolean();
                 return done;
             } finally {
                 blocked = !done;

@@ -225,6 +225,16 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public byte[] call(Ref target, byte[] request) {
+        Strand strand = prepareCall(target);
+        strand.depth++;
+        try {
+            return perform(strand, Op.INVOKE, target, request).payload();
+        } finally {
+            strand.depth--;
+        }
+    }
+
+    private Strand prepareCall(Ref target) {
         Strand strand = strand();
         if (strand.depth >= Limits.CALL_DEPTH) {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
@@ -235,12 +245,7 @@ public final class ThreadRuntime implements Threads {
         if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
-        strand.depth++;
-        try {
-            return perform(strand, Op.INVOKE, target, request).payload();
-        } finally {
-            strand.depth--;
-        }
+        return strand;
     }
 
     @Override

@@ -8,7 +8,10 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves field instructions: notes what a frame may have changed, and turns access to another object into a call. */
@@ -78,6 +81,13 @@ final class FieldSites {
         if (verdict == Glance.Verdict.LOOKUP && willHaveValue) {
             return mask;
         }
+        if (verdict == Glance.Verdict.MAY_CHANGE && willHaveValue && !isPut(access) && isOnlyFilled(site, index)) {
+            // The mark goes with the store, since working out the element may release the monitor.
+            Objects.requireNonNull(site.operands.output(index)).consumers.stream()
+                    .filter(consumer -> site.listing.at(consumer) instanceof ArrayStoreInstruction)
+                    .forEach(store -> site.fills.put(store, mask));
+            verdict = Glance.Verdict.HARMLESS;
+        }
         if (isPut(access) && !site.owner.hierarchy.isImmutable(access.typeSymbol())) {
             // A local variable may still lead to the value after a release.
             site.code.aload(site.frameSlot).loadConstant(mask);
@@ -86,6 +96,29 @@ final class FieldSites {
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(isPut(access) ? "written" : verdict == Glance.Verdict.HARMLESS ? "glanced" : "reached");
         return 0;
+    }
+
+    /** Whether the value is an array that goes straight to loads and stores of primitives, and nowhere else. */
+    private static boolean isOnlyFilled(MethodWeaver site, int read) {
+        Operands.Value array = site.operands.output(read);
+        return array != null
+                && !array.lost
+                && array.consumers.stream()
+                        .allMatch(consumer -> consumer > read
+                                && switch (site.listing.at(consumer)) {
+                                    case ArrayStoreInstruction store -> store.typeKind() != TypeKind.REFERENCE;
+                                    case ArrayLoadInstruction load -> load.typeKind() != TypeKind.REFERENCE;
+                                    case null, default -> false;
+                                });
+    }
+
+    static void weave(MethodWeaver site, int index, ArrayStoreInstruction store) {
+        Long mask = site.fills.get(index);
+        if (mask != null) {
+            site.code.aload(site.frameSlot).loadConstant(mask);
+            site.hook("filled");
+        }
+        site.code.with(store);
     }
 
     private static boolean exposes(MethodWeaver site, FieldInstruction access) {

@@ -16,6 +16,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -27,6 +28,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -46,6 +48,9 @@ final class MethodWeaver {
 
     /** True while writing a tight loop whose reads have been noted before it, where the JIT can keep them out. */
     boolean readsNoted;
+
+    /** Array stores still to be written that change a field of the frame's body, with that field's mask. */
+    final Map<Integer, Long> fills = new HashMap<>();
 
     /** The local that says whether this run of the method has exposed its thread. */
     private final int exposedSlot;
@@ -143,6 +148,7 @@ final class MethodWeaver {
         CodeElement element = listing.elements.get(index);
         switch (element) {
             case FieldInstruction access -> FieldSites.weave(this, index, access);
+            case ArrayStoreInstruction store -> FieldSites.weave(this, index, store);
             case InvokeInstruction call -> CallSites.weave(this, index, call);
             case InvokeDynamicInstruction site -> owner.lambdas.weave(code, site);
             case NewObjectInstruction made

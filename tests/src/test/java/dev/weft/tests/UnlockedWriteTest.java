@@ -62,6 +62,39 @@ class UnlockedWriteTest {
         }
     }
 
+    @Shared
+    static class Rack {
+        private final int[] slots = new int[2];
+
+        /** The array is on the operand stack while {@code wait} releases the monitor. */
+        synchronized void fillAcrossARelease() throws InterruptedException {
+            slots[0] = 1;
+            slots[1] = afterWaiting();
+        }
+
+        @SuppressWarnings("WaitNotInLoop") // it waits for nothing
+        private int afterWaiting() throws InterruptedException {
+            wait(1);
+            return 2;
+        }
+
+        synchronized int sum() {
+            return slots[0] + slots[1];
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    @Test
+    void anArrayStoreThatSpansAReleaseIsSaved() throws Exception {
+        Rack rack = Weft.get(Rack.class, "rack");
+        rack.fillAcrossARelease();
+        Faults.kill(rack.node());
+        assertThat(retrying(rack::sum)).isEqualTo(3);
+    }
+
     private static Desk desk(String key) {
         return Weft.get(Desk.class, key);
     }

@@ -139,6 +139,7 @@ final class Deadlines {
         if (strand.isBlocked() || thread == null) {
             return !strand.head || strand.awaited != null;
         }
-        return strand.mounted || thread.getState() != Thread.State.RUNNABLE;
+        return strand.mounted
+                || (strand.frame != null && strand.filling == null && thread.getState() != Thread.State.RUNNABLE);
     }
 }

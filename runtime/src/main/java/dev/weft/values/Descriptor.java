@@ -3,6 +3,7 @@ package dev.weft.values;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,14 @@ final class Descriptor {
                     all.clear();
                 }
                 byte[] copy = Arrays.copyOfRange(bytes, from, from + length);
-                found = all.computeIfAbsent(ByteBuffer.wrap(copy), key -> new Descriptor(copy));
+                // computeIfAbsent may lock even for a hit, and each thread that blocks there waits a whole turn to go
+                // on.
+                ByteBuffer key = ByteBuffer.wrap(copy);
+                found = all.get(key);
+                if (found == null) {
+                    Descriptor parsed = new Descriptor(copy);
+                    found = Objects.requireNonNullElse(all.putIfAbsent(key, parsed), parsed);
+                }
                 recent[place] = found;
             }
             return found;

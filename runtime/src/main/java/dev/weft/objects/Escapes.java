@@ -145,7 +145,8 @@ final class Escapes {
     }
 
     private WalkBudget budget(String route) {
-        return budgets.computeIfAbsent(route, _ -> new WalkBudget());
+        WalkBudget known = budgets.get(route); // computeIfAbsent may take a monitor even for a key that is there
+        return known != null ? known : budgets.computeIfAbsent(route, _ -> new WalkBudget());
     }
 
     private void note(Object value, String route, Identity owner, @Nullable Frame frame) {

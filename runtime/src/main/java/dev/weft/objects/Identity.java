@@ -91,13 +91,16 @@ public final class Identity {
         return body != null && !dropped;
     }
 
-    synchronized Loose loosen() {
+    Loose loosen() {
         Loose known = loose;
-        if (known == null) {
-            known = new Loose();
-            loose = known;
+        if (known != null) {
+            return known;
         }
-        return known;
+        synchronized (this) {
+            known = Objects.requireNonNullElseGet(loose, Loose::new);
+            loose = known;
+            return known;
+        }
     }
 
     /** Whether outside code may refer to the body's objects, or it has something that a load would not bring back. */

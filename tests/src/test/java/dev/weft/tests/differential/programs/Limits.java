@@ -156,7 +156,7 @@ public final class Limits {
     }
 
     public static Object aCallFromDeepInOneObject(Run run) {
-        return run.get(Hop.class).downThenCall(3_000, run.get(Hop.class, 1));
+        return run.get(Hop.class).downThenCall(7_000, run.get(Hop.class, 1));
     }
 
     public static Object endlessRecursionUnderPrivateLocks(Run run) throws Exception {

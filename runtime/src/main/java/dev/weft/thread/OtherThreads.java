@@ -30,20 +30,22 @@ final class OtherThreads {
 
     Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
         beforeActingOnAnother();
-        long deadline = loop.nanoTime() + Limits.START_WAIT_NANOS;
+        long asked = loop.nanoTime();
         while (true) {
             Optional<Life> started = current.await(site ->
                     site.origin.admits() ? Optional.of(site.origin.start(name, task, encoder)) : Optional.empty());
             if (started.isPresent()) {
                 return started.get();
             }
-            if (loop.nanoTime() - deadline > 0) {
+            long waited = loop.nanoTime() - asked;
+            if (waited > Limits.START_WAIT_NANOS) {
                 throw new RefusedError(
                         "Weft.start found no room for 30 s: the cluster is overloaded, or this process has "
                                 + Limits.LIVE_THREADS + " live threads, which is the limit. Start fewer at a time.");
             }
             try {
-                runtime.strand().pause(Limits.MILLI);
+                // Thousands may be waiting, and their tries would take the cores that the backlog needs.
+                runtime.strand().pause(Math.clamp(waited / 4, Limits.MILLI, Limits.TICK_NANOS));
             } catch (ThreadFailedError e) {
                 beforeActingOnAnother();
             }

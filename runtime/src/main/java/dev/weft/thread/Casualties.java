@@ -6,16 +6,19 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Finds the threads that an eviction kills, for {@link Fence}. There may be tens of thousands, so the search goes in
+ * Finds the threads that an eviction kills, or that others say are dead, for {@link Fence}. There may be tens of thousands, so the search goes in
  * slices, between which interrupts and leases get through.
  *
- * <p>For a thread that has not been reached yet, it is as if the view were late: the member reports nothing until the
+ * <p>For a thread that has not been reached yet, it is as if the view or the message were late: the member reports nothing until the
  * search is over, and others refuse any call whose footprint names the evicted member.
  */
 final class Casualties {
     private static final long SLICE_NANOS = 4 * Limits.MILLI;
 
+    private record Notice(long from, Message.Dead message) {}
+
     private final Site site;
+    private final ArrayDeque<Notice> notices = new ArrayDeque<>();
     private final ArrayDeque<Strand> unsearched = new ArrayDeque<>();
     private Collection<View.Member> members = List.of();
     private boolean sliceDue;
@@ -25,7 +28,12 @@ final class Casualties {
     }
 
     boolean areAllFound() {
-        return unsearched.isEmpty();
+        return unsearched.isEmpty() && notices.isEmpty();
+    }
+
+    void told(long from, Message.Dead message) {
+        notices.add(new Notice(from, message));
+        searchSoon();
     }
 
     /** Whether a member has gone since the last view. */
@@ -46,10 +54,19 @@ final class Casualties {
 
     private void search() {
         long start = site.loop.nanoTime();
-        while (!unsearched.isEmpty() && site.loop.nanoTime() - start < SLICE_NANOS) {
-            examine(unsearched.remove());
+        while (!areAllFound() && site.loop.nanoTime() - start < SLICE_NANOS) {
+            if (unsearched.isEmpty()) {
+                Notice notice = notices.remove();
+                site.fence.believe(notice.from, notice.message);
+            } else {
+                examine(unsearched.remove());
+            }
         }
-        if (!unsearched.isEmpty() && !sliceDue) {
+        searchSoon();
+    }
+
+    private void searchSoon() {
+        if (!areAllFound() && !sliceDue) {
             sliceDue = true;
             site.loop.schedule(0, () -> {
                 sliceDue = false;

@@ -150,6 +150,11 @@ final class Fence {
     }
 
     void told(long from, Dead message) {
+        casualties.told(from, message);
+    }
+
+    /** Takes up what {@link #told} has queued. */
+    void believe(long from, Dead message) {
         Strand strand = site.strands.get(message.thread());
         if (strand == null) {
             site.send(from, new Stopped(message.thread(), false));

@@ -15,6 +15,11 @@ public final class HeapKeeper {
 
     private static final long LONGEST_REST_NANOS = 3_000_000_000L;
 
+    /** Starting up makes more garbage than an idle process will ever hold, so for this long it looks more often. */
+    private static final long START_NANOS = 5_000_000_000L;
+
+    private static final long START_LOOK_NANOS = 10_000_000;
+
     private HeapKeeper() {}
 
     public static void startIfWanted() {
@@ -24,16 +29,19 @@ public final class HeapKeeper {
     }
 
     private static void keep() {
+        long started = System.nanoTime() + START_NANOS;
         long live = 0;
         while (true) {
             while (used() - live < Math.max(LEAST_GROWTH_BYTES, live)) {
-                LockSupport.parkNanos(LOOK_NANOS);
+                LockSupport.parkNanos(System.nanoTime() - started < 0 ? START_LOOK_NANOS : LOOK_NANOS);
                 live = Math.min(live, used());
             }
             long start = System.nanoTime();
             System.gc();
             live = used();
-            LockSupport.parkNanos(Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (System.nanoTime() - start)));
+            if (start - started > 0) {
+                LockSupport.parkNanos(Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (System.nanoTime() - start)));
+            }
         }
     }
 

@@ -32,16 +32,21 @@ public final class VirtualThreads {
 
     /** Keeps a virtual thread on its carrier, even if it blocks, until the matching {@link #unpin}. */
     static void pin() {
-        run(Internals.PIN);
+        setPinned(true);
     }
 
     static void unpin() {
-        run(Internals.UNPIN);
+        setPinned(false);
     }
 
-    private static void run(MethodHandle action) {
+    /** Each handle has a call of its own, so that the compiler sees a constant. */
+    private static void setPinned(boolean pinned) {
         try {
-            action.invokeExact();
+            if (pinned) {
+                Internals.PIN.invokeExact();
+            } else {
+                Internals.UNPIN.invokeExact();
+            }
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {

@@ -17,6 +17,9 @@ final class Traces {
     private static final List<String> RUNTIME =
             List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.");
 
+    /** Unlike a throwable, it names only the few frames that are kept, which is most of the cost. */
+    private static final StackWalker WALKER = StackWalker.getInstance(Set.of(StackWalker.Option.SHOW_REFLECT_FRAMES), 16);
+
     private Traces() {}
 
     /** Adds the calling frame to the trace of a throwable that has just come back from the operation. */
@@ -31,7 +34,11 @@ final class Traces {
         List<StackTraceElement> trace = innermostFrame(thrown);
         int limit = thrown instanceof StackOverflowError ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS;
         if (trace.size() < limit) {
-            List<StackTraceElement> here = innermostFrame(new Throwable());
+            List<StackTraceElement> here = WALKER.walk(frames -> frames.takeWhile(frame -> !isEntry(frame.getClassName()))
+                    .filter(frame -> !isRuntime(frame.getClassName()))
+                    .limit(MAX_ELEMENTS)
+                    .map(StackWalker.StackFrame::toStackTraceElement)
+                    .toList());
             // A method's prologue made the call, and the method is in the trace already.
             trace.addAll(
                     here.subList(operation.isMethod() && !trace.isEmpty() && !here.isEmpty() ? 1 : 0, here.size()));
@@ -48,7 +55,7 @@ final class Traces {
         List<StackTraceElement> kept = new ArrayList<>();
         for (StackTraceElement element : thrown.getStackTrace()) {
             String type = element.getClassName();
-            if (type.equals(Bodies.class.getName())) {
+            if (isEntry(type)) {
                 break;
             }
             if (!isRuntime(type)) {
@@ -58,7 +65,9 @@ final class Traces {
         return kept;
     }
 
-    private static boolean isRuntime(String type) {
+    private static boolean isEntry(String type) { return type.equals(Bodies.class.getName()); }
+
+ private static boolean isRuntime(String type) {
         for (String prefix : RUNTIME) {
             if (type.startsWith(prefix)) {
                 return true;

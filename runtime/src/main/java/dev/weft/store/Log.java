@@ -23,7 +23,7 @@ final class Log {
      * A commit costs about as much CPU as a hundred records. So above 10,000 records a second, which no one caller who
      * waits for each can reach, commits start no closer together than this.
      */
-    private static final long BUSY_GAP_NANOS = 1_000_000;
+    private static final long BUSY_GAP_NANOS = 2_000_000;
 
     private static final long BUSY_WINDOW_NANOS = 20_000_000;
     private static final int BUSY_RECORDS = 200;

@@ -18,7 +18,8 @@ final class Traces {
             List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.");
 
     /** Unlike a throwable, it names only the few frames that are kept, which is most of the cost. */
-    private static final StackWalker WALKER = StackWalker.getInstance(Set.of(StackWalker.Option.SHOW_REFLECT_FRAMES), 16);
+    private static final StackWalker WALKER =
+            StackWalker.getInstance(Set.of(StackWalker.Option.SHOW_REFLECT_FRAMES), 16);
 
     private Traces() {}
 
@@ -34,11 +35,12 @@ final class Traces {
         List<StackTraceElement> trace = innermostFrame(thrown);
         int limit = thrown instanceof StackOverflowError ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS;
         if (trace.size() < limit) {
-            List<StackTraceElement> here = WALKER.walk(frames -> frames.takeWhile(frame -> !isEntry(frame.getClassName()))
-                    .filter(frame -> !isRuntime(frame.getClassName()))
-                    .limit(MAX_ELEMENTS)
-                    .map(StackWalker.StackFrame::toStackTraceElement)
-                    .toList());
+            List<StackTraceElement> here =
+                    WALKER.walk(frames -> frames.takeWhile(frame -> !isEntry(frame.getClassName()))
+                            .filter(frame -> !isRuntime(frame.getClassName()))
+                            .limit(MAX_ELEMENTS)
+                            .map(StackWalker.StackFrame::toStackTraceElement)
+                            .toList());
             // A method's prologue made the call, and the method is in the trace already.
             trace.addAll(
                     here.subList(operation.isMethod() && !trace.isEmpty() && !here.isEmpty() ? 1 : 0, here.size()));
@@ -65,9 +67,11 @@ final class Traces {
         return kept;
     }
 
-    private static boolean isEntry(String type) { return type.equals(Bodies.class.getName()); }
+    private static boolean isEntry(String type) {
+        return type.equals(Bodies.class.getName());
+    }
 
- private static boolean isRuntime(String type) {
+    private static boolean isRuntime(String type) {
         for (String prefix : RUNTIME) {
             if (type.startsWith(prefix)) {
                 return true;

@@ -46,6 +46,7 @@ final class Casualties {
         boolean anyGone = anyGone();
         members = view.members();
         if (anyGone && fenced) {
+            site.deadlines.noteFault();
             unsearched.clear();
             unsearched.addAll(site.strands.values());
             search();

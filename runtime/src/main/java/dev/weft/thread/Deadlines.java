@@ -48,11 +48,13 @@ final class Deadlines {
     private final Map<Strand, Arrival> arrivals = new LinkedHashMap<>();
     private long fenceEpoch;
     private long troubleNanos;
+    private long faultNanos;
     private boolean troubled;
 
     Deadlines(Site site) {
         this.site = site;
         fenceEpoch = site.view().stableEpoch();
+        faultNanos = site.loop.nanoTime();
     }
 
     /** The call is about to leave. Returns its delay in milliseconds, which is above 0 if it is timed. */
@@ -70,8 +72,13 @@ final class Deadlines {
     /** Something has had to wait that long for another member. */
     void waited(long nanos) {
         if (nanos > SIGN_NANOS) {
-            noteTrouble();
+            noteFault();
         }
+    }
+
+    void noteFault() {
+        noteTrouble();
+        faultNanos = troubleNanos;
     }
 
     private void noteTrouble() {
@@ -98,7 +105,10 @@ final class Deadlines {
         long now = site.loop.nanoTime();
         if (view.fenceEpoch() != fenceEpoch) {
             fenceEpoch = view.stableEpoch();
-            noteTrouble();
+            // A call that fails here raises the fence too, and under overload that would go on for ever.
+            if (now - faultNanos < AFTERMATH_NANOS) {
+                noteTrouble();
+            }
         }
         troubled &= now - troubleNanos < AFTERMATH_NANOS;
         timed.removeIf(entry -> isSettled(entry, now));

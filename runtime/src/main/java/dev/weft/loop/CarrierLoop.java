@@ -311,6 +311,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     private long prepareSleep(long now) {
+        scheduler.noteBatchEnd();
         maySleep = true;
         long limit = scheduler.hasRefused() ? Scheduler.RETRY_NANOS : LONGEST_SLEEP_NANOS;
         long sleepNanos = Math.min(limit, timers.nanosUntilNext(now));

@@ -38,6 +38,9 @@ final class Scheduler {
     /** So that urgent threads cannot starve the rest. */
     private static final int MOST_URGENT_IN_A_ROW = 4;
 
+    /** Interrupted threads may compute on, and the next interrupt is not raised until the loop's thread has read it. */
+    private static final long INTERRUPTED_TURN_NANOS = 20_000_000;
+
     private static final int MOST_INTERRUPTED_IN_A_TURN = 64;
 
     /** A process is overloaded if its ready threads all wait this long, and for longer than a hiccup takes to clear. */
@@ -95,6 +98,9 @@ final class Scheduler {
 
     private long promptNanos = coarseNanos;
 
+    /** The last batch left no thread waiting. The loop may have slept since, which a newer thread has not waited for. */
+    private boolean drained;
+
     /** How many helpers may serve the ready queue. It only steers. */
     private int readyHelpers = 1;
 
@@ -147,9 +153,14 @@ final class Scheduler {
     void noteTime(long now) {
         coarseNanos = now;
         Task first = ready.peek();
-        if (first == null || now - first.queuedNanos < LAG_NANOS) {
+        if (drained || first == null || now - first.queuedNanos < LAG_NANOS) {
             promptNanos = now;
         }
+    }
+
+    /** Called by the loop's thread, before it may sleep. */
+    void noteBatchEnd() {
+        drained = ready.isEmpty();
     }
 
     boolean isOverloaded() {
@@ -274,10 +285,8 @@ final class Scheduler {
             } else if (!hasReady()) {
                 awaitWork();
             }
-            for (int left = MOST_INTERRUPTED_IN_A_TURN; left > 0 && !interrupted.isEmpty() && pool.hasRoom(); left--) {
-                if (!run(carrier, interrupted.remove(), System.nanoTime())) {
-                    return;
-                }
+            if (!interrupted.isEmpty() && !runInterrupted(carrier)) {
+                return;
             }
             long now = System.nanoTime();
             for (Task task = takeReady(); task != null; task = isTurnDue(now) ? null : takeReady()) {
@@ -287,6 +296,21 @@ final class Scheduler {
                 now = account(now);
             }
         }
+    }
+
+    /** False if the carrier lost its role meanwhile. */
+    private boolean runInterrupted(Carrier carrier) {
+        long start = System.nanoTime();
+        for (int left = MOST_INTERRUPTED_IN_A_TURN; left > 0 && !interrupted.isEmpty() && pool.hasRoom(); left--) {
+            long now = System.nanoTime();
+            if (now - start > INTERRUPTED_TURN_NANOS) {
+                break;
+            }
+            if (!run(carrier, interrupted.remove(), now)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isTurnDue(long now) {

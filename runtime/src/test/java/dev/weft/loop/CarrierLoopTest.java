@@ -232,6 +232,41 @@ class CarrierLoopTest {
         assertThat(child.get().join(Duration.ofSeconds(30))).isTrue();
     }
 
+    @Test
+    void aThreadThatEndsALongSleepDoesNotLookLikeABacklog() throws Exception {
+        start(() -> {}).join();
+        Thread.sleep(300);
+        CompletableFuture<Boolean> overloaded = new CompletableFuture<>();
+        start(() -> overloaded.complete(loop.isOverloaded()));
+
+        assertThat(overloaded.get()).isFalse();
+    }
+
+    @Test
+    void interruptedThreadsThatComputeOnDoNotKeepTheLoopFromItsWork() throws Exception {
+        int count = 60;
+        AtomicInteger begun = new AtomicInteger();
+        CompletableFuture<Integer> begunBeforeTheLoop = new CompletableFuture<>();
+        loop.execute(() -> {
+            for (int i = 0; i < count; i++) {
+                Thread thread = loop.newThread(
+                        () -> {
+                            if (begun.getAndIncrement() == 0) {
+                                loop.execute(() -> begunBeforeTheLoop.complete(begun.get()));
+                            }
+                            for (long start = System.nanoTime(); System.nanoTime() - start < 1_000_000; ) {
+                                Thread.onSpinWait();
+                            }
+                        },
+                        OPEN);
+                thread.interrupt();
+                thread.start();
+            }
+        });
+
+        assertThat(begunBeforeTheLoop.get()).isLessThan(count / 2);
+    }
+
     private void awaitTimer() throws InterruptedException {
         CountDownLatch fired = new CountDownLatch(1);
         locked(() -> loop.schedule(TimeUnit.MILLISECONDS.toNanos(300), fired::countDown));

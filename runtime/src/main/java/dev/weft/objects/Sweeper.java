@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.values.Values;
 import java.lang.ref.WeakReference;
@@ -113,7 +112,7 @@ final class Sweeper {
     private byte @Nullable [] encode(Identity identity) {
         try {
             return values.save(Escapes.body(identity));
-        } catch (RefusedError | RuntimeException _) {
+        } catch (RuntimeException | Error _) {
             return null; // it is being changed, or else the object's next release is refused
         }
     }
@@ -138,12 +137,13 @@ final class Sweeper {
         }
     }
 
+    /** Application code runs in a sweep, and nothing that it throws may end the sweeps of other objects. */
     private static void attempt(Runnable work) {
         try {
             work.run();
         } catch (ThreadFailedError e) {
             LOG.debug("a sweep failed, and the next tries again", e);
-        } catch (RefusedError | RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOG.error("a change that was made outside any call could not be saved", e);
         }
     }

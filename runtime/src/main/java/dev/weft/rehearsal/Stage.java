@@ -3,6 +3,7 @@ package dev.weft.rehearsal;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.member.Member;
+import dev.weft.membership.InertMembership;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
@@ -17,7 +18,6 @@ import dev.weft.thread.Threads;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -52,8 +52,8 @@ final class Stage implements AutoCloseable {
             });
             client = new ThreadRuntime(
                     loop, clientSeat, clientSeat, null, NAMES, code.loader(), _ -> space().application());
-            nodeSeat.listeners.forEach(Membership.Listener::joined);
-            clientSeat.listeners.forEach(Membership.Listener::joined);
+            nodeSeat.listeners().forEach(Membership.Listener::joined);
+            clientSeat.listeners().forEach(Membership.Listener::joined);
         }
     }
 
@@ -84,9 +84,8 @@ final class Stage implements AutoCloseable {
     }
 
     /** One member's surroundings. */
-    private final class Seat implements Membership, Links {
+    private final class Seat extends InertMembership implements Links {
         private final long self;
-        private final List<Listener> listeners = new ArrayList<>();
         private final Map<Lane, Handler> handlers = new HashMap<>();
 
         Seat(long self) {
@@ -130,34 +129,6 @@ final class Stage implements AutoCloseable {
         public View view() {
             return view;
         }
-
-        @Override
-        public boolean leased() {
-            return true;
-        }
-
-        @Override
-        public void listen(Listener listener) {
-            listeners.add(listener);
-        }
-
-        @Override
-        public void catchUp(long epoch) {}
-
-        @Override
-        public void complain(long peer) {}
-
-        @Override
-        public void suspect(long peer) {}
-
-        @Override
-        public void condemn(ThreadId thread, String reason) {}
-
-        @Override
-        public void report(long epoch, List<View.Stuck> stuck) {}
-
-        @Override
-        public void place(byte[] report) {}
     }
 
     /** The only view. */

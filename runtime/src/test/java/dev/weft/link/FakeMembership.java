@@ -1,23 +1,21 @@
 package dev.weft.link;
 
-import dev.weft.membership.Membership;
+import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
-import dev.weft.model.ThreadId;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** A membership that the test steers, and that records what links ask of it. */
-final class FakeMembership implements Membership {
+final class FakeMembership extends InertMembership {
     final List<Long> complaints = new ArrayList<>();
     final List<Long> suspects = new ArrayList<>();
     long self;
     long wantedEpoch;
     boolean leased = true;
 
-    private final List<Listener> listeners = new ArrayList<>();
     private View view;
 
     FakeMembership(long self, Map<Long, Address> members) {
@@ -36,12 +34,12 @@ final class FakeMembership implements Membership {
                         members.containsKey(args[0]) ? new Entry((long) args[0], members.get(args[0])) : null;
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        listeners.forEach(listener -> listener.viewChanged(before, view));
+        listeners().forEach(listener -> listener.viewChanged(before, view));
     }
 
     void expel() {
         self = 0;
-        listeners.forEach(listener -> listener.expelled("by the test"));
+        listeners().forEach(listener -> listener.expelled("by the test"));
     }
 
     @Override
@@ -60,11 +58,6 @@ final class FakeMembership implements Membership {
     }
 
     @Override
-    public void listen(Listener listener) {
-        listeners.add(listener);
-    }
-
-    @Override
     public void catchUp(long epoch) {
         wantedEpoch = epoch;
     }
@@ -77,21 +70,6 @@ final class FakeMembership implements Membership {
     @Override
     public void suspect(long peer) {
         suspects.add(peer);
-    }
-
-    @Override
-    public void condemn(ThreadId thread, String reason) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void report(long epoch, List<View.Stuck> stuck) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void place(byte[] report) {
-        throw new UnsupportedOperationException();
     }
 
     private record Entry(long incarnation, Address address) implements View.Member {

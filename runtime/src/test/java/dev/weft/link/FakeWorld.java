@@ -1,6 +1,6 @@
 package dev.weft.link;
 
-import dev.weft.loop.Loop;
+import dev.weft.loop.ThreadlessLoop;
 import dev.weft.loop.TimerQueue;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** One clock, and a network with random delays that can be reset or cut. Members listen at the port of their number. */
-final class FakeWorld implements Loop {
+final class FakeWorld implements ThreadlessLoop {
     final List<End> ends = new ArrayList<>();
 
     /** Frames and connections vanish without a word. A connection that lost a frame stays silent for good. */
@@ -93,11 +93,6 @@ final class FakeWorld implements Loop {
     }
 
     @Override
-    public Held lock() {
-        return () -> {};
-    }
-
-    @Override
     public long nanoTime() {
         return now;
     }
@@ -115,11 +110,6 @@ final class FakeWorld implements Loop {
     @Override
     public void atBatchEnd(Runnable task) {
         batchEnd.add(task);
-    }
-
-    @Override
-    public Thread newThread(Runnable body, Gate gate) {
-        throw new UnsupportedOperationException();
     }
 
     final class End implements Network.Connection {

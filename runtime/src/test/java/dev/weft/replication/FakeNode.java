@@ -1,10 +1,9 @@
 package dev.weft.replication;
 
 import dev.weft.link.Links;
-import dev.weft.loop.Loop;
-import dev.weft.membership.Membership;
+import dev.weft.loop.ThreadlessLoop;
+import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
-import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
 import dev.weft.store.LogStore;
 import dev.weft.store.MemoryDisk;
@@ -15,14 +14,12 @@ import dev.weft.wire.Writable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** One process: a real replicator and store, over a fake loop, links, membership and disk. */
-final class FakeNode implements Loop, Links, Membership {
+final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     /** In place of an incarnation. */
     static final long CONTROLLERS = 0;
 
@@ -39,7 +36,6 @@ final class FakeNode implements Loop, Links, Membership {
     private final Map<Lane, Handler> handlers = new HashMap<>();
     private final Map<Route, Timeline.Stream> streams = new HashMap<>();
     private final Map<Route, Long> backlogs = new HashMap<>();
-    private final List<Listener> listeners = new ArrayList<>();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
     private FakeControllers.Snapshot view = new FakeControllers.Snapshot(0, 0, 0, Layout.EMPTY);
     private long self;
@@ -96,7 +92,7 @@ final class FakeNode implements Loop, Links, Membership {
     void rejoin() {
         if (self != 0 && controllers.member(self) == null) {
             self = 0;
-            listeners.forEach(listener -> listener.expelled("evicted"));
+            listeners().forEach(listener -> listener.expelled("evicted"));
             later(this::join);
         }
     }
@@ -104,14 +100,14 @@ final class FakeNode implements Loop, Links, Membership {
     private void join() {
         self = controllers.join(this, memory.joinBytes());
         view = received(Layout.EMPTY, 0);
-        listeners.forEach(Listener::joined);
+        listeners().forEach(Listener::joined);
     }
 
     void fetchView() {
         if (controllers.member(self) != null && controllers.view.epoch() > view.epoch()) {
             View before = view;
             view = received(view.shards(), view.epoch());
-            listeners.forEach(listener -> listener.viewChanged(before, view));
+            listeners().forEach(listener -> listener.viewChanged(before, view));
         }
     }
 
@@ -198,16 +194,6 @@ final class FakeNode implements Loop, Links, Membership {
     }
 
     @Override
-    public void listen(Listener listener) {
-        listeners.add(listener);
-    }
-
-    @Override
-    public Held lock() {
-        return () -> {};
-    }
-
-    @Override
     public long nanoTime() {
         return time.now();
     }
@@ -229,12 +215,7 @@ final class FakeNode implements Loop, Links, Membership {
         batchEnd.add(task);
     }
 
-    // Replication must be safe without leases, threads or probes, so it is given none.
-
-    @Override
-    public Thread newThread(Runnable body, Gate gate) {
-        throw new UnsupportedOperationException();
-    }
+    // Replication must be safe without leases or probes, so it is given none.
 
     @Override
     public boolean leased() {
@@ -248,31 +229,6 @@ final class FakeNode implements Loop, Links, Membership {
 
     @Override
     public long silenceNanos(long peer) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void catchUp(long epoch) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void complain(long peer) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void suspect(long peer) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void condemn(ThreadId thread, String reason) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void report(long epoch, List<View.Stuck> stuck) {
         throw new UnsupportedOperationException();
     }
 }

@@ -1,6 +1,6 @@
 package dev.weft.store;
 
-import dev.weft.loop.Loop;
+import dev.weft.loop.ThreadlessLoop;
 import dev.weft.model.Ref;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 
 /** A store on a {@link MemoryDisk}, with a loop and disk threads that move only when told. */
-final class Rig implements Loop {
+final class Rig implements ThreadlessLoop {
     final MemoryDisk disk;
     final LogStore store;
     final ArrayDeque<Runnable> writer = new ArrayDeque<>();
@@ -84,11 +84,6 @@ final class Rig implements Loop {
     }
 
     @Override
-    public Held lock() {
-        return () -> {};
-    }
-
-    @Override
     public long nanoTime() {
         return now;
     }
@@ -107,10 +102,5 @@ final class Rig implements Loop {
     @Override
     public void atBatchEnd(Runnable task) {
         tasks.add(task);
-    }
-
-    @Override
-    public Thread newThread(Runnable body, Gate gate) {
-        throw new UnsupportedOperationException();
     }
 }

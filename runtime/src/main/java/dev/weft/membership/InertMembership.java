@@ -1,0 +1,43 @@
+package dev.weft.membership;
+
+import dev.weft.model.ThreadId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A membership without controllers, for a layer that runs alone. Its lease always runs, and requests go nowhere. */
+public abstract class InertMembership implements Membership {
+    private final List<Listener> listeners = new ArrayList<>();
+
+    /** Whoever plays the controllers tells these of changes. */
+    public final List<Listener> listeners() {
+        return listeners;
+    }
+
+    @Override
+    public final void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public boolean leased() {
+        return true;
+    }
+
+    @Override
+    public void catchUp(long epoch) {}
+
+    @Override
+    public void complain(long peer) {}
+
+    @Override
+    public void suspect(long peer) {}
+
+    @Override
+    public void condemn(ThreadId thread, String reason) {}
+
+    @Override
+    public void report(long epoch, List<View.Stuck> stuck) {}
+
+    @Override
+    public void place(byte[] report) {}
+}

@@ -71,9 +71,8 @@ public final class ReliableLinks implements Links {
     @Override
     public void expedite(long to) {
         Peer peer = peers.get(to);
-        if (peer != null) {
+        if (peer != null && loop.expedite()) {
             peer.flush(frame);
-            loop.expedite();
         }
     }
 

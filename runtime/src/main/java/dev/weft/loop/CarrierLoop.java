@@ -33,8 +33,10 @@ import org.slf4j.LoggerFactory;
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
     private static final long BATCH_NANOS = 1_000_000;
-    /** A batch reads the sockets this often, which costs little, so that an urgent thread need not wait for its end. */
-    private static final long LISTEN_NANOS = 150_000;
+    /** While urgent threads are about, a batch reads the sockets this often, so that one need not wait for its end. */
+    private static final long LISTEN_NANOS = 300_000;
+
+    private static final long EXPEDITE_GAP_NANOS = 400_000;
 
     private static final long HOLD_UP_MEMORY_NANOS = 10_000_000;
     private static final long STAY_AWAKE_NANOS = 500_000;
@@ -68,6 +70,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /** When a thread last left here with a contended lock. It only steers. */
     private long holdUpNanos;
+
+    private long expeditedNanos;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
@@ -132,9 +136,15 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void expedite() {
+    public boolean expedite() {
         holdUpNanos = nanoTime();
+        // With many such threads, each one's own write would cost more than it saves.
+        if (holdUpNanos - expeditedNanos < EXPEDITE_GAP_NANOS) {
+            return false;
+        }
+        expeditedNanos = holdUpNanos;
         scheduler.wantLoopTurn();
+        return true;
     }
 
     @Override
@@ -279,7 +289,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         while (true) {
             runDue(now);
             while (scheduler.hasReady()) {
-                scheduler.runUntil(now + Math.min(LISTEN_NANOS, deadline - now));
+                boolean listens = now - holdUpNanos < HOLD_UP_MEMORY_NANOS && deadline - now > LISTEN_NANOS;
+                scheduler.runUntil(listens ? now + LISTEN_NANOS : deadline);
                 Thread.yield();
                 now = nanoTime();
                 if (now - deadline >= 0 || !scheduler.hasReady()) {

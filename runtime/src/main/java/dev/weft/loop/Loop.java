@@ -30,10 +30,12 @@ public interface Loop {
     Thread newThread(Runnable body, Gate gate);
 
     /**
-     * The caller, who holds the lock, has just sent off a thread that holds a contended lock. What the connections have
-     * is written without waiting for the batch to end, and the loop stays alert for the answer.
+     * The caller, who holds the lock, has just sent off a thread that holds a contended lock. The loop stays alert for the
+     * answer. If it returns true, it also writes what the connections have, without waiting for the batch to end.
      */
-    default void expedite() {}
+    default boolean expedite() {
+        return false;
+    }
 
     /** Whether the calling thread has used up its time slice, and should yield. Needs no lock. */
     default boolean sliceUsed() {

@@ -9,7 +9,7 @@ import dev.weft.wire.Writable;
  *
  * @param interrupted the interrupt status
  * @param loading whether the call was made to load an object's state
- * @param contended how many of its monitors the thread had to queue for
+ * @param contended see {@link Strand#contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls

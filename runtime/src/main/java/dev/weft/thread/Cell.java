@@ -94,7 +94,7 @@ final class Cell {
     /** The holder was woken by a notify, which must pass on if it dies before releasing. */
     boolean holderNotified;
 
-    /** The holder had to queue. */
+    /** The holder had to queue, and left others in the queue. */
     boolean holderQueued;
 
     /** This hold's fencing token, or 0 if nobody has asked. */

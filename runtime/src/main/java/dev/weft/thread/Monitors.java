@@ -230,8 +230,7 @@ final class Monitors {
             strand.contended--;
         }
         Strand next = cell.queue.poll();
-        // A waiter that was merely notified is holding nobody up.
-        cell.holderQueued = next != null && (!next.notified || !cell.queue.isEmpty());
+        cell.holderQueued = !cell.queue.isEmpty();
         if (next != null) {
             site.meters.dequeued(next);
             next.contended += cell.holderQueued ? 1 : 0;

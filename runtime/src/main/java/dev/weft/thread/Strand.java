@@ -132,7 +132,7 @@ final class Strand implements Loop.Gate {
     long[] raised = Baggage.NONE;
     long[] anchors = Baggage.NONE;
 
-    /** How many of its monitors, anywhere, the thread had to queue for. It only steers the scheduler. */
+    /** How many of its monitors, anywhere, others queued for when it got them. It only steers the scheduler. */
     int contended;
 
     /** See {@link Causality}. */

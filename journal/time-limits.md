@@ -26,5 +26,15 @@ barrier waited a further 2.75 s, and the next pause struck the threads that were
 
 ## A complaint from the past
 
-Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed. A complaint now counts only when it is
+Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.
+A complaint now counts only when it is
 repeated, as a true one is every 250 ms and one that TCP has held back is not.
+
+## A convoy, and one thread a turn
+
+The calls of 10 s had a cause of their own. Loading an object looked its type up with `computeIfAbsent`, which can take a
+JVM monitor even for a hit. Each virtual thread that blocked there needed a trip through a long ready queue to go on.
+
+Withholding helpers when cores are short then showed that a cold loop's turn uses up its whole batch, so that one ready
+thread ran for each turn. On two cores the queues passed 4 s. The calls that failed their deadline raised the fence, which
+counted as trouble, so the failures fed themselves. Timing now ends 10 s after the last real sign of a fault.

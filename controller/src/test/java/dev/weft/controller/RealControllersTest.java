@@ -219,6 +219,18 @@ class RealControllersTest {
         assertThat(awaitSettled().members().getFirst().draining()).isTrue();
     }
 
+    /** Thread IDs are made of incarnations, and a backup may hold some. A tool repeats a command that gets no answer. */
+    @Test
+    void goingOnFromABackupRaisesIncarnationsOnceHoweverOftenItIsAsked() {
+        admin.goOnFrom(1_000_000, 7, LIMIT);
+        long incarnation = awaitSettled().members().getFirst().incarnation();
+        assertThat(incarnation).isGreaterThan(1_000_000);
+
+        admin.goOnFrom(1_000_000, 7, LIMIT);
+        assertThat(awaitSettled().members().getFirst().incarnation()).isEqualTo(incarnation);
+        assertThat(expulsions).hasValue(1);
+    }
+
     @Test
     void toolsAreToldWhatIsWrong() {
         assertThat(admin.status(LIMIT).whyNotReady()).containsExactly("1 of the first 2 nodes have joined");

@@ -75,6 +75,21 @@ class InspectionTest {
     }
 
     @Test
+    void aCallThatQueuesWithinANodeIsAStepOfItsOwn() throws Exception {
+        try (Scene scene = Scene.play(cluster, "queue", "local")) {
+            Await.until(() -> threads("local", ThreadState.BLOCKED, ""), list -> list.matching() == 1);
+            List<StitchedStack.Step> path = stack(surveyor.begin(), scene).path();
+            String node = scene.nodes().getFirst();
+
+            assertThat(path.subList(1, path.size()))
+                    .extracting(StitchedStack.Step::member, StitchedStack.Step::locked, InspectionTest::methods)
+                    .containsExactly(
+                            tuple(node, true, List.of(YARD + ".swap")), tuple(node, false, List.of(YARD + ".load")));
+            assertThat(path.getLast().object()).contains("/near");
+        }
+    }
+
+    @Test
     void threadsAreFilteredByNameAgeStateAndObject() throws Exception {
         try (Scene older = waitingChain("older");
                 Scene newer = waitingChain("newer\u001b[2J")) {

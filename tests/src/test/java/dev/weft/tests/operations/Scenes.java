@@ -4,6 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 
@@ -43,6 +44,20 @@ public final class Scenes {
                     Thread.sleep(10);
                 }
                 start(name + " behind", a::load);
+            }
+            case "queue" -> {
+                Yard near = a.neighbour();
+                CountDownLatch held = new CountDownLatch(1);
+                start(name, () -> {
+                    held.await();
+                    a.swap(a, 1, near);
+                });
+                start("holder", () -> {
+                    synchronized (near) {
+                        held.countDown();
+                        c.awaitOpen();
+                    }
+                });
             }
             case "churn" -> {
                 for (int i = 0; i < 24; i++) {

@@ -34,6 +34,16 @@ public class Yard {
         return Weft.nodeName();
     }
 
+    /** Another yard on this one's node. */
+    public Yard neighbour() {
+        for (int i = 0; ; i++) {
+            Yard yard = Weft.get(Yard.class, Weft.keyOf(this) + "/near" + i);
+            if (yard.node().equals(node())) {
+                return yard;
+            }
+        }
+    }
+
     /** Locks each yard in turn, and waits at the gate. */
     public synchronized void relay(List<Yard> rest, Yard gate) throws InterruptedException {
         if (rest.isEmpty()) {

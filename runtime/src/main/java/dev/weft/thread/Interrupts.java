@@ -30,10 +30,13 @@ final class Interrupts {
     private static final long BROADCAST_AFTER_NANOS = 40 * Limits.MILLI;
     private static final long BROADCAST_EVERY_NANOS = 10 * Limits.MILLI;
 
+    /** A round costs a packet for each member, so in a large cluster more interrupts share each. */
+    private static final long GAP_FOR_EACH_MEMBER_NANOS = Limits.MILLI / 10;
+
     /** TCP resends a lost last packet after 200 ms, but at once if a later one arrives. So a broadcast is repeated. */
     private static final int BROADCASTS = 3;
 
-    /** Copies sent in one round, to all members together: overload must not feed itself. */
+    /** Copies sent in one round for each 10 ms of its gap, to all members together: overload must not feed itself. */
     private static final int BROADCAST_COPIES = 8_192;
 
     private static final long BROADCAST_BACKLOG_BYTES = 256 * 1024;
@@ -147,7 +150,11 @@ final class Interrupts {
 
     private void broadcast() {
         long now = site.loop.nanoTime();
-        for (int copies = 0; copies < BROADCAST_COPIES && !notBroadcast.isEmpty(); ) {
+        long gap = Math.clamp(
+                site.view().members().size() * GAP_FOR_EACH_MEMBER_NANOS, BROADCAST_EVERY_NANOS, BROADCAST_AFTER_NANOS);
+        long mostCopies = BROADCAST_COPIES * gap / BROADCAST_EVERY_NANOS;
+        int copies = 0;
+        while (copies < mostCopies && !notBroadcast.isEmpty()) {
             Sent oldest = notBroadcast.element();
             if (!oldest.done.isDone()) {
                 if (now - oldest.atNanos < BROADCAST_AFTER_NANOS) {
@@ -166,7 +173,7 @@ final class Interrupts {
             notBroadcast.remove();
         }
         if (!notBroadcast.isEmpty()) {
-            site.loop.schedule(BROADCAST_EVERY_NANOS, this::broadcast);
+            site.loop.schedule(copies == 0 ? BROADCAST_EVERY_NANOS : gap, this::broadcast);
         }
     }
 

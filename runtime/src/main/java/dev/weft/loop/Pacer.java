@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Pacer {
     private static final long WINDOW_NANOS = 100_000_000;
     private static final long SHORTEST_GAP_NANOS = 100_000;
-    private static final long LONGEST_GAP_NANOS = 1_000_000;
+    private static final long LONGEST_GAP_NANOS = 2_000_000;
 
     /** The gap if the leader waits for a core as long as it has one. */
     private static final long GAP_PER_WAIT_NANOS = 3_000_000;

@@ -34,6 +34,11 @@ final class Bodies implements Application {
         this.messages = messages;
     }
 
+    /** The identity of the calling thread's innermost frame, whose constructor may still be working out arguments. */
+    static Identity identityIn(Frame frame) {
+        return frame.hasBody() ? Identity.require(frame.body()) : BIRTH.get().identity();
+    }
+
     /** The identity of an instance whose constructor has just called Object's; null for a plain one. */
     static @Nullable Identity identify(Object instance) {
         Class<?> type = instance.getClass();

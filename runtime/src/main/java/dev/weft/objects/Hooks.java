@@ -327,7 +327,7 @@ public final class Hooks {
     public static void spawning() {
         Frame frame = ObjectSpace.frame();
         if (frame != null) {
-            Identity.require(frame.body()).spawned = true;
+            Bodies.identityIn(frame).spawned = true;
         }
     }
 

@@ -25,7 +25,7 @@ final class Reach {
         }
         if (frame.reach == null) {
             frame.reach = new Reach();
-            Loose loose = Identity.require(frame.body()).loose;
+            Loose loose = Bodies.identityIn(frame).loose;
             if (loose != null && (!loose.parts.isEmpty() || !loose.suspects.isEmpty())) {
                 frame.doubt(); // before the change, so that nobody else saves it while it is unreleased
             }

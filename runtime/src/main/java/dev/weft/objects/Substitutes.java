@@ -57,7 +57,7 @@ public final class Substitutes {
         } else {
             Tasks.checkpoint();
             Frame frame = ObjectSpace.frame();
-            if (frame != null) {
+            if (frame != null && frame.hasBody()) {
                 ObjectSpace.current().escapes.settle(Identity.require(frame.body()), frame);
             }
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
@@ -160,7 +160,7 @@ public final class Substitutes {
     private static void count(Lock lock, int change) {
         Frame frame = ObjectSpace.frame();
         if (change != 0 && frame != null && Identity.of(lock) == null) {
-            Identity identity = Identity.require(frame.body());
+            Identity identity = Bodies.identityIn(frame);
             Identity.Hold hold = new Identity.Hold(lock, frame.thread(), Thread.currentThread());
             if (change > 0) {
                 identity.locked(hold);

@@ -75,8 +75,13 @@ final class Sweeper {
     private void look(List<Identity> due) {
         IdentityHashMap<Object, Suspicion> suspicions = new IdentityHashMap<>();
         for (int left = bodies.size(); left > 0; left--) {
-            Identity identity = bodies.remove().get();
+            WeakReference<Identity> entry = bodies.remove();
+            Identity identity = entry.get();
             if (identity == null || identity.deleted) {
+                continue;
+            }
+            if (identity.body == null) {
+                bodies.add(entry); // its constructor has only just begun
                 continue;
             }
             Loose loose = identity.loosen();

@@ -65,7 +65,7 @@ final class Tasks {
             return task;
         }
         any = true;
-        Errand errand = new Errand(Identity.require(frame.body()), frame, frame.lend(), holdsParts);
+        Errand errand = new Errand(Bodies.identityIn(frame), frame, frame.lend(), holdsParts);
         ObjectSpace.current().escapes.tie(errand.giver);
         if (task.getClass().isHidden()) {
             return mayWrap ? wrap(task, errand) : task;

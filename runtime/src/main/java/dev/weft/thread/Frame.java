@@ -87,6 +87,11 @@ public final class Frame {
         return strand == null ? null : strand.id;
     }
 
+    /** False until the constructor of the shared class's first superclass has returned. */
+    public boolean hasBody() {
+        return body != null;
+    }
+
     public Object body() {
         return Objects.requireNonNull(body);
     }

@@ -2,6 +2,7 @@ package dev.weft.tests.differential;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.tests.differential.programs.Constructors;
 import dev.weft.tests.differential.programs.Escapes;
 import dev.weft.tests.differential.programs.Habits;
 import dev.weft.tests.differential.programs.Interrupts;
@@ -44,6 +45,7 @@ public final class Rounds {
             Interrupts.class,
             Language.class,
             OwnThreads.class,
+            Constructors.class,
             Escapes.class,
             Locks.class,
             State.class,

@@ -35,6 +35,10 @@ final class Scheduler {
 
     private static final int STRETCHES_IN_MEAN = 32;
 
+    private static final long SLOW_TURN_NANOS = 500_000;
+    private static final int OWED_PER_TURN = 3;
+    private static final long MOST_OWED_NANOS = 10_000_000;
+
     /** So that urgent threads cannot starve the rest. */
     private static final int MOST_URGENT_IN_A_ROW = 4;
 
@@ -279,9 +283,10 @@ final class Scheduler {
         leaderOs = carrier.os;
         while (!pool.isStopped()) {
             Runnable turn = loopTurn;
+            long owedNanos = 0;
             if (turn != null) {
                 loopTurn = null;
-                turn.run();
+                owedNanos = runTurn(turn);
             } else if (!hasReady()) {
                 awaitWork();
             }
@@ -289,7 +294,10 @@ final class Scheduler {
                 return;
             }
             long now = System.nanoTime();
-            for (Task task = takeReady(); task != null; task = isTurnDue(now) ? null : takeReady()) {
+            long owedUntil = now + owedNanos;
+            for (Task task = takeReady();
+                    task != null;
+                    task = now - owedUntil >= 0 && isTurnDue(now) ? null : takeReady()) {
                 if (!run(carrier, task, now)) {
                     return;
                 }
@@ -298,6 +306,7 @@ final class Scheduler {
         }
     }
 
+<<<<<<< ours
     /** False if the carrier lost its role meanwhile. */
     private boolean runInterrupted(Carrier carrier) {
         long start = System.nanoTime();
@@ -311,6 +320,21 @@ final class Scheduler {
             }
         }
         return true;
+=======
+    /**
+     * Returns how long the ready threads may then run, whatever is due. Cold or short of cores, the loop's turn takes up
+     * the whole batch. One thread a turn would then be served, and the turns would stay dear for lack of anything to merge.
+     */
+    private long runTurn(Runnable turn) {
+        if (!hasReady()) {
+            turn.run(); // it may sleep
+            return 0;
+        }
+        long start = System.nanoTime();
+        turn.run();
+        long took = System.nanoTime() - start;
+        return took < SLOW_TURN_NANOS ? 0 : Math.min(OWED_PER_TURN * took, MOST_OWED_NANOS);
+>>>>>>> theirs
     }
 
     private boolean isTurnDue(long now) {

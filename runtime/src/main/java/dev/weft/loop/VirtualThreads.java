@@ -43,9 +43,9 @@ public final class VirtualThreads {
     private static void setPinned(boolean pinned) {
         try {
             if (pinned) {
-                Internals.PIN.invokeExact();
+                Internals.PIN.invoke();
             } else {
-                Internals.UNPIN.invokeExact();
+                Internals.UNPIN.invoke();
             }
         } catch (RuntimeException | Error e) {
             throw e;
@@ -61,7 +61,7 @@ public final class VirtualThreads {
     public static Thread create(Executor scheduler, Runnable body) {
         try {
             Executor exclusive = new Exclusive(scheduler);
-            Thread.Builder builder = (Thread.Builder) Internals.BUILDER.invokeExact(exclusive);
+            Thread.Builder builder = (Thread.Builder) Internals.BUILDER.invoke(exclusive);
             return builder.inheritInheritableThreadLocals(false).unstarted(body);
         } catch (RuntimeException | Error e) {
             throw e;

@@ -87,7 +87,7 @@ public final class Operation {
         }
         frame.written |= mask;
         frame.reached |= reaches;
-        return target.invokeExact(frame.body(), arguments);
+        return target.invoke(frame.body(), arguments);
     }
 
     private MethodHandle link() throws IllegalAccessException {

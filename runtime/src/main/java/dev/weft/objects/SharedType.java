@@ -158,13 +158,13 @@ public final class SharedType {
     }
 
     Object construct() throws Throwable {
-        return constructor.invokeExact();
+        return constructor.invoke();
     }
 
     /** An instance on which no constructor has run. */
     Object blank(Identity identity) {
         try {
-            return blank.invokeExact(identity);
+            return blank.invoke(identity);
         } catch (Throwable thrown) {
             throw SharedClasses.rethrow(thrown);
         }

@@ -61,7 +61,7 @@ final class Slot {
 
     long bits(Object owner) {
         try {
-            return (long) getter.invokeExact(owner);
+            return (long) getter.invoke(owner);
         } catch (Throwable e) {
             throw Internals.unchecked(e);
         }
@@ -69,7 +69,7 @@ final class Slot {
 
     void setBits(Object owner, long bits) {
         try {
-            setter.invokeExact(owner, bits);
+            setter.invoke(owner, bits);
         } catch (Throwable e) {
             throw Internals.unchecked(e);
         }
@@ -82,7 +82,7 @@ final class Slot {
             return primitive.box(bits(owner));
         }
         try {
-            return (Object) getter.invokeExact(owner);
+            return (Object) getter.invoke(owner);
         } catch (Throwable e) {
             throw Internals.unchecked(e);
         }
@@ -99,7 +99,7 @@ final class Slot {
             return;
         }
         try {
-            setter.invokeExact(owner, value);
+            setter.invoke(owner, value);
         } catch (ClassCastException e) {
             throw Conversions.mismatch(field, value);
         } catch (Throwable e) {

@@ -306,7 +306,6 @@ final class Scheduler {
         }
     }
 
-<<<<<<< ours
     /** False if the carrier lost its role meanwhile. */
     private boolean runInterrupted(Carrier carrier) {
         long start = System.nanoTime();
@@ -320,7 +319,8 @@ final class Scheduler {
             }
         }
         return true;
-=======
+    }
+
     /**
      * Returns how long the ready threads may then run, whatever is due. Cold or short of cores, the loop's turn takes up
      * the whole batch. One thread a turn would then be served, and the turns would stay dear for lack of anything to merge.
@@ -334,7 +334,6 @@ final class Scheduler {
         turn.run();
         long took = System.nanoTime() - start;
         return took < SLOW_TURN_NANOS ? 0 : Math.min(OWED_PER_TURN * took, MOST_OWED_NANOS);
->>>>>>> theirs
     }
 
     private boolean isTurnDue(long now) {

@@ -16,9 +16,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** The second client of {@code peak}: answers quotes and cancels plans, as its driver orders on standard input. */
 public final class Dispatcher {
@@ -35,7 +35,7 @@ public final class Dispatcher {
     private final Set<Long> open = new HashSet<>();
 
     /** The threads that wait for a plan to reach its quote. */
-    private final Map<Long, LogicalThread<?>> meeting = new HashMap<>();
+    private final Map<Long, @Nullable LogicalThread<?>> meeting = new HashMap<>();
 
     // What the threads that carry out orders hand back to the main thread: the next order for the same plan.
     private final Queue<Order> followUps = new ConcurrentLinkedQueue<>();
@@ -89,7 +89,10 @@ public final class Dispatcher {
                 open.remove(order.planId());
                 LogicalThread<?> waiter = meeting.remove(order.planId());
                 if (waiter != null) {
-                    Weft.start(Executors.callable(waiter::interrupt));
+                    start(order, () -> {
+                        waiter.interrupt();
+                        return true;
+                    });
                 }
             }
             case HURRY -> {
@@ -134,17 +137,24 @@ public final class Dispatcher {
         }));
     }
 
-    /** An order whose thread fails is taken up again. */
-    private LogicalThread<?> start(Order order, Callable<?> work) {
-        return Weft.start(() -> {
-            try {
-                return work.call();
-            } catch (ThreadFailedError e) {
-                return followUps.add(order);
-            } catch (RuntimeException | Error e) {
-                System.err.println("weft: the dispatcher could not carry out " + order + ": " + e);
-                throw e;
-            }
-        });
+    /** An order whose thread fails, or cannot start because this client is cut off, is taken up again. */
+    private @Nullable LogicalThread<?> start(Order order, Callable<?> work) {
+        try {
+            return Weft.start(() -> carryOut(order, work));
+        } catch (ThreadFailedError e) {
+            followUps.add(order);
+            return null;
+        }
+    }
+
+    private Object carryOut(Order order, Callable<?> work) throws Exception {
+        try {
+            return work.call();
+        } catch (ThreadFailedError e) {
+            return followUps.add(order);
+        } catch (RuntimeException | Error e) {
+            System.err.println("weft: the dispatcher could not carry out " + order + ": " + e);
+            throw e;
+        }
     }
 }

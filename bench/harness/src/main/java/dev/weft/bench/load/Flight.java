@@ -61,6 +61,12 @@ final class Flight implements Runnable {
         ended.add(this);
     }
 
+    void failToStart(ThreadFailedError error) {
+        thrown = error;
+        endNanos = System.nanoTime();
+        ended.add(this);
+    }
+
     boolean failed() {
         return thrown instanceof ThreadFailedError;
     }

@@ -1,5 +1,6 @@
 package dev.weft.bench.load;
 
+import dev.weft.ThreadFailedError;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +122,12 @@ final class Load {
     private void start(Flight flight) throws IOException {
         flight.index = live.size();
         live.add(flight);
-        flight.threadId = planner.start(flight);
+        try {
+            flight.threadId = planner.start(flight);
+        } catch (ThreadFailedError e) {
+            flight.failToStart(e); // this client is cut off
+            return;
+        }
         if (dispatcher != null) {
             dispatcher.order(flight);
         }

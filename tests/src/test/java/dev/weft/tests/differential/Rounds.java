@@ -16,6 +16,7 @@ import dev.weft.tests.differential.programs.RandomPrograms;
 import dev.weft.tests.differential.programs.Refusals;
 import dev.weft.tests.differential.programs.Rollbacks;
 import dev.weft.tests.differential.programs.State;
+import dev.weft.tests.differential.programs.Subclasses;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Promises;
 import java.lang.reflect.InvocationTargetException;
@@ -46,6 +47,7 @@ public final class Rounds {
             Language.class,
             OwnThreads.class,
             Constructors.class,
+            Subclasses.class,
             Escapes.class,
             Locks.class,
             State.class,

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 
 /** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
 final class CallSites {
-
     /** Classes whose methods reach the fields of their first argument. */
     private static final Set<String> REFLECTIVE = Names.words("""
             java/lang/reflect/Field java/lang/invoke/VarHandle java/lang/invoke/MethodHandle sun/misc/Unsafe
@@ -60,7 +59,7 @@ final class CallSites {
                 || blocks(owner, name)
                 || spawns(in.hierarchy, owner, name)
                 || REFLECTIVE.contains(owner)
-                || owner.equals(IdentitySites.JDK_IDENTITY_MAP);
+                || IdentitySites.STAND_INS.containsKey(owner);
     }
 
     static void weave(MethodWeaver site, int index, InvokeInstruction call) {

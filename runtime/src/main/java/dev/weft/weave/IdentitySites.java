@@ -14,11 +14,9 @@ import java.util.Set;
 
 /** Weaves the places where the JDK would go by a handle's own identity, and no method of Substitutes can stand in. */
 final class IdentitySites {
-    static final String JDK_IDENTITY_MAP = "java/util/IdentityHashMap";
-
     /** The classes that are made, and extended, in place of the JDK's. */
     static final Map<String, ClassDesc> STAND_INS = Map.of(
-            JDK_IDENTITY_MAP,
+            "java/util/IdentityHashMap",
             Names.desc(IdentityMap.class),
             "java/util/WeakHashMap",
             Names.desc(WeakHandles.WeakMap.class));

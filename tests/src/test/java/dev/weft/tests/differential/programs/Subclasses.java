@@ -1,7 +1,9 @@
 package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
+import dev.weft.Weft;
 import dev.weft.tests.differential.Run;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Subclasses of the JDK's classes that the weaver replaces, or whose calls it does. */
 public final class Subclasses {
@@ -85,6 +88,17 @@ public final class Subclasses {
             return List.of(notes.get(this), new Notes(notes).get(this), bare.get(this), marks.get(this));
         }
 
+        Object madeByReference(Clerk other) {
+            Supplier<Map<Object, String>> maker = WeakHashMap::new;
+            Map<Object, String> notes = maker.get();
+            notes.put(Weft.get(Clerk.class, Weft.keyOf(other)), "kept");
+            WeakReference<Object> garbage = new WeakReference<>(new Object());
+            while (!garbage.refersTo(null)) {
+                System.gc();
+            }
+            return notes.get(other);
+        }
+
         Object pool() {
             Pool pool = new Pool();
             ThreadPoolExecutor plain = pool;
@@ -98,6 +112,10 @@ public final class Subclasses {
 
     public static Object ofWeakAndIdentityMaps(Run run) {
         return run.get(Clerk.class).weakMaps();
+    }
+
+    public static Object aWeakMapFromAMethodReference(Run run) {
+        return run.get(Clerk.class).madeByReference(run.get(Clerk.class, 1));
     }
 
     public static Object ofAPoolThatCallsItsSuperclass(Run run) {

@@ -7,8 +7,9 @@ import dev.weft.wire.Writable;
  * Messages between incarnations: each arrives once, in the order sent on its lane, unless either end is evicted.
  * Every method and callback runs under the loop lock.
  *
- * <p>But for {@link Lane#URGENT}, a message is delivered only once the receiver's view is as new as the sender's was when it sent. None is from an
- * incarnation that the receiver's view lacks. When this member loses its incarnation, everything queued is dropped.
+ * <p>But for {@link Lane#URGENT}, a message is delivered only once the receiver's view is as new as the sender's was when
+ * it sent. None is from an incarnation that the receiver's view lacks. When this member loses its incarnation, everything
+ * queued is dropped.
  */
 public interface Links {
     /** Independent streams. An earlier lane never waits behind a later one. */

@@ -159,7 +159,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     @Override
     public boolean isOverloaded() {
-        return scheduler.isOverloaded();
+        return scheduler.backlog.isStanding();
     }
 
     @Override
@@ -285,7 +285,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         long now = start;
         long deadline = now + BATCH_NANOS;
         scheduler.readmitRefused();
-        scheduler.noteTime(now);
+        scheduler.backlog.batchBegins(now);
         while (true) {
             runDue(now);
             while (scheduler.hasReady()) {
@@ -322,7 +322,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     private long prepareSleep(long now) {
-        scheduler.noteBatchEnd();
+        scheduler.backlog.batchEnds();
         maySleep = true;
         long limit = scheduler.hasRefused() ? Scheduler.RETRY_NANOS : LONGEST_SLEEP_NANOS;
         long sleepNanos = Math.min(limit, timers.nanosUntilNext(now));

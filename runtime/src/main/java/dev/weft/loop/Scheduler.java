@@ -47,11 +47,6 @@ final class Scheduler {
 
     private static final int MOST_INTERRUPTED_IN_A_TURN = 64;
 
-    /** A process is overloaded if its ready threads all wait this long, and for longer than a hiccup takes to clear. */
-    private static final long LAG_NANOS = 50_000_000;
-
-    private static final long STANDING_NANOS = 40_000_000;
-
     /** The leader's time spent waiting for a core, over its time on one. */
     private static final double SHORT_OF_CORES = 0.5;
 
@@ -71,6 +66,8 @@ final class Scheduler {
     private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
     private final Queue<Task> interrupted = new ConcurrentLinkedQueue<>();
     private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
+
+    final Backlog backlog = new Backlog(ready);
 
     /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
     private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();
@@ -96,14 +93,6 @@ final class Scheduler {
 
     /** Updated without care for races: it only steers. */
     private long meanStretchNanos;
-
-    /** The loop's last look at the clock, and its last look that found no long wait in the queue. They only steer. */
-    private long coarseNanos = System.nanoTime();
-
-    private long promptNanos = coarseNanos;
-
-    /** The last batch left no thread waiting. The loop may have slept since, which a newer thread has not waited for. */
-    private boolean drained;
 
     /** How many helpers may serve the ready queue. It only steers. */
     private int readyHelpers = 1;
@@ -131,7 +120,7 @@ final class Scheduler {
     }
 
     void submit(Task task) {
-        task.queuedNanos = coarseNanos;
+        backlog.queued(task);
         (task.hurriedStretches > 0 ? interrupted : task.gate.isUrgent() ? urgent : ready).add(task);
         wakeLeader();
     }
@@ -151,24 +140,6 @@ final class Scheduler {
         } else if (share < CORES_TO_SPARE) {
             readyHelpers = Math.min(pool.cores, 2 * readyHelpers + 1);
         }
-    }
-
-    /** Called by the loop's thread, often while threads are ready. */
-    void noteTime(long now) {
-        coarseNanos = now;
-        Task first = ready.peek();
-        if (drained || first == null || now - first.queuedNanos < LAG_NANOS) {
-            promptNanos = now;
-        }
-    }
-
-    /** Called by the loop's thread, before it may sleep. */
-    void noteBatchEnd() {
-        drained = ready.isEmpty();
-    }
-
-    boolean isOverloaded() {
-        return coarseNanos - promptNanos > STANDING_NANOS;
     }
 
     void wantLoopTurn() {

@@ -6,11 +6,11 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Finds the threads that an eviction kills, or that others say are dead, for {@link Fence}. There may be tens of thousands, so the search goes in
- * slices, between which interrupts and leases get through.
+ * Finds the threads that an eviction kills, or that others say are dead, for {@link Fence}. There may be tens of
+ * thousands, so the search goes in slices, between which interrupts and leases get through.
  *
- * <p>For a thread that has not been reached yet, it is as if the view or the message were late: the member reports nothing until the
- * search is over, and others refuse any call whose footprint names the evicted member.
+ * <p>For a thread that has not been reached yet, it is as if the view or the message were late: the member reports
+ * nothing until the search is over, and others refuse any call whose footprint names the evicted member.
  */
 final class Casualties {
     private static final long SLICE_NANOS = 4 * Limits.MILLI;

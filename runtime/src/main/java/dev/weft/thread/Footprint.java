@@ -11,9 +11,9 @@ import java.util.Set;
 /**
  * Where a thread has frames and which monitors it holds: a stack, since Java nests both. Each call carries it.
  *
- * <p>An entry is an incarnation with a monitor's {@linkplain MonitorNames name}, or with 0 for a frame on a member that no earlier entry names.
- * Each re-entry pushes an entry, so it needs no message. What a member remembers while the head is elsewhere is always
- * a prefix of the true stack, so it never blames an eviction that the thread has left behind.
+ * <p>An entry is an incarnation with a monitor's {@linkplain MonitorNames name}, or with 0 for a frame on a member that
+ * no earlier entry names. Each re-entry pushes an entry, so it needs no message. What a member remembers while the head
+ * is elsewhere is always a prefix of the true stack, so it never blames an eviction that the thread has left behind.
  */
 final class Footprint implements Writable {
     private long[] entries;

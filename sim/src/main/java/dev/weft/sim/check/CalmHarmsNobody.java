@@ -9,7 +9,10 @@ import dev.weft.sim.load.Plan;
 import dev.weft.sim.world.Timeline;
 import org.jspecify.annotations.Nullable;
 
-/** While the cluster is calm, which mild faults leave it, no thread fails and no member is evicted. Even in a storm, a thread does not fail because the shard of an object that it is in has lost another node. */
+/**
+ * While the cluster is calm, which mild faults leave it, no thread fails and no member is evicted. Even in a storm, a
+ * thread does not fail because the shard of an object that it is in has lost another node.
+ */
 public final class CalmHarmsNobody implements Observer {
     private final Timeline timeline;
     private final Weather weather;

@@ -1,6 +1,11 @@
-# A node's heap follows its live data
+# A concurrent collector, and a heap that follows its live data
 
-**Problem.** Nodes must start small (400 on a machine) and still take gigabytes when they need them. With G1's default
+All figures are single runs on a 32-vCPU AMD EPYC guest that other work shared, unless they say otherwise. In that guest a
+read outside the 1 MB second-level cache took 170 to 460 ns, half of it for the TLB, and the first touch of 2 MB about 10 ms.
+
+## First with G1
+
+Nodes must start small (400 on a machine) and still take gigabytes when they need them. With G1's default
 sizing, a node with 140 MB live grew its heap to 3.3 GB within 30 s, never ran a marking cycle, and kept growing its
 resident memory. G1 expands whenever pauses take over about 1% of the time, and on busy cores they always do.
 
@@ -15,5 +20,48 @@ also added and drained a node.
 | no growth by pause time, 65 to 85% free after marking | 0.8 to 1.7 GB | 0.95 GB |
 
 The second row was a wrong guess: a small young generation collects more often, which G1 reads as a reason to grow. The
-third is in `conf/node.options`. It ran four or five marking cycles a minute, with no full collection and no failed
+third was in release 0.1.0. It ran four or five marking cycles a minute, with no full collection and no failed
 evacuation.
+
+## Why G1 had to go
+
+At `peak` a node promotes 25 MB a second, nearly all parked stacks. It paused for 12 to 26 ms every 300 ms, and a plan
+visits nodes about 18 times. "65% free" also ratcheted the heap to 3.1 GB, since garbage counts as used at the end of marking.
+
+| collector, at `peak` on 12 cores | p50 / p99, ms | cancel p99, ms | CPU-s per 1,000 |
+| --- | --- | --- | --- |
+| G1 as released | 38 / 113 | 35 | 1.27 |
+| G1, large pages | 73 / 458 | 54 | 1.30 |
+| G1, large pages, 8 MB young | 101 / 284 | 51 | 1.34 |
+| G1, large pages, 5 ms goal, 30% free | 25 / 98 and 34 / 103 | 30 and 35 | 1.18 and 1.27 |
+| ZGC | 32 / 87 | 15 | 1.31 |
+| Shenandoah, generational | 22 / 97 | 18 | 1.21 |
+
+The smaller young generation was a wrong guess again: each pause then touched a fresh large page. And any small one
+collapses under overload, when threads outlive it and 40% of it is promoted. `plan` on 4 nodes and 7 cores, in pairs side by side:
+
+| | at 14,000 plans/s, p50 ms | offered 30,000, plans/s done |
+| --- | --- | --- |
+| G1 as released | 8.4 | 13,200 |
+| G1, large pages, 5 ms goal | 3.9 | 9,500 |
+| ZGC | 18 | 13,200 |
+| Shenandoah, generational | late, still warming | 15,000 |
+| Shenandoah | 40, still warming | 16,100 |
+
+ZGC gets no large pages by default, and takes the slow path for every park. Generations buy nothing here: old data is
+byte arrays, which cost nothing to mark. So it is plain Shenandoah. **The price:** below saturation, `plan` is slower than
+under a well-tuned G1, and Oracle's JDK is out. The G1 settings are at commit 37fb7ee.
+
+## When to collect
+
+- A soft limit of 48 MB made an idle ZGC node collect without end (52% of a core). A timer cost 3% when idle.
+  So `HeapKeeper` asks for a cycle when the heap has doubled.
+- Shenandoah asks for large pages only in its initial heap, which `smaps` showed only after the figures above had
+  been taken. Starting at the full size gained 5 to 17%, but an idle node went from 136 MB to 157-173, because each
+  thread's first allocation buffer filled a page. With buffers of 128 KB it is 138 to 146.
+
+## A JDK race
+
+In about one of a hundred starts, `invokeExact` threw "handle's method type (Identity)Object but found (Identity)Object"
+for good: the JDK had interned two equal `MethodType`s. Caffeine and Jackson have reports of the same. Fifteen seconds of
+interning under each of three collectors did not reproduce it, so the cause is unknown. Weft now uses `invoke`.

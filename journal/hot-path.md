@@ -50,4 +50,29 @@ second. Not tried: smaller parked stacks, and a cache of compiled code.
 ## Huge pages
 
 They were on for a while, to shorten TLB misses. On the shared machine a node was then evicted in three of four runs that
-saved a 65 MB object, and in none of three without them. They are off.
+saved a 65 MB object, and in none of three without them. With a [concurrent collector](heap.md) they are on again.
+
+## Less inlining, after all
+
+With the runtime's steps compiled apart, limits of 1,000 bytes, 150 bytecodes and 9 levels cost nothing at saturation (16,400
+against 16,200 plans/s on 4 nodes, side by side). On 4 cores compiling then ended after about a minute, and `peak` reached
+3,700 plans/s where the defaults were at 770 and still compiling. Woven Dijkstra stayed at 1.06 of unwoven.
+
+## An express lane that jammed
+
+On `plan` the hottest lock is held about 80% of the time at the target rate, so its holders' messages were written at once.
+Under overload a sixth of all hops became such holders, each with a system call of its own, and 8 nodes fell from about
+35,000 plans/s to 21,000 (three runs each). Tests on 4 nodes had hidden it, and I had put one bad 8-node run down to noise. Now
+only a holder that leaves a queue behind it is urgent, and at most one is written early every 0.4 ms.
+
+## Smaller things
+
+| change | share of a node's profile before |
+| --- | --- |
+| A store into a field's array leaves no alias, so the state is not encoded again at the return | one of two encodings |
+| Backups overlap the cache misses of a message's records | about 5% |
+| A remote exception names only the frames that are kept | 3.6% at `peak` |
+| A busy log commits every 2 ms, not every 1 | 10% at `peak` |
+
+None was timed alone; each is below the noise of the machine. `Pacer` still has no clean measurement: on 4 cores, gaps and
+batches of up to 3 ms gave 3,980 plans/s against 3,600 with 1 ms, in one pair of runs.

@@ -1,0 +1,45 @@
+# Getting through a node's kill at peak load
+
+**Problem.** At `peak`, killing one node of eight fails about 20,000 threads, with some 110,000 frames on the survivors.
+Release 0.1.0 then did next to nothing for 10 s, and errors took up to 24 s. Figures are single runs on 12 cores of a shared
+machine, unless they say otherwise.
+
+## What the profile showed
+
+A third of a node's CPU went to the JIT, and 7% to deoptimising. No handler and no "is it dead?" branch had ever run, so
+the compiler had left them all out. Each parked frame fell back to the interpreter, and every hot method was compiled again.
+
+| tried | frames deoptimised on one node | slowest error | cost when nothing fails |
+| --- | --- | --- | --- |
+| trap limits of 0 | as before: unused handlers are pruned by another rule | 25 s | |
+| and handlers always compiled | 1,900, all at one lambda that had never been linked | 13 s | 12% of `plan` |
+| handlers only | over 30,000, at five places | 18 s | |
+| and parked methods as thin shells around steps compiled apart | about 800 | 10 to 13 s | none seen |
+| with working admission (below), trap limits of 0 | about 20 | 1.1 s | 12% |
+| with working admission, trap limits of 1 | about 120 | 1.0 s | none seen |
+
+The last is kept. Considered and not built: rehearsing deaths at start-up, which cannot cover the ledger, loans and routes.
+
+## Admission took three tries
+
+1. A rate that fell by a fifth at each warning and rose by 2% every 10 ms. The deaths themselves caused warnings, so it fell
+   to 3,000 a second, and then overshot to 45,000.
+2. A pause at each warning, and a cap at a multiple of the usual rate. Right, but the warning was judged from each call's
+   own wait, and any interrupted or urgent call, which skips the queue, reset it. Calls waited 500 ms with no warning.
+3. The same, judged from the age of the ready queue's head.
+
+## A hot object on loan
+
+After the kill, primaries are rebalanced. A hot facility always has parked frames, so it never goes home, and each of its
+writes took a round trip under the lock. 6,000 threads drained at 300 a second. Loan writes now overlap.
+
+## Result
+
+Three runs of each in turn, on 16 cores of an otherwise idle machine:
+
+| | 37fb7ee | 459b90a |
+| --- | --- | --- |
+| p99, ms | 7,696 to 18,334 | 54 to 56 |
+| slowest error, s | 4.2 to 18.2 | 0.6 to 0.9 |
+| back to full rate, s | not within 16 | 5.5 to 6.9 |
+| violations | 54 to 605 | 0 |

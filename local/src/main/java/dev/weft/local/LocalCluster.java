@@ -289,7 +289,9 @@ public final class LocalCluster implements AutoCloseable {
         List<Path> app = folder.app(roster);
         List<String> options = new ArrayList<>(jvmOptions);
         if (process.role() == Role.NODE) {
-            options.addFirst(Server.heapOption(roster.withRole(Role.NODE).size()));
+            int nodes = roster.withRole(Role.NODE).size();
+            options.addFirst(Server.heapOption(nodes));
+            options.addAll(0, Server.compilerOptions(nodes));
         }
         List<String> args = switch (process.role()) {
             case NODE ->

@@ -17,6 +17,9 @@ public final class Server {
     /** A larger heap would need wider references. */
     private static final long MOST_HEAP_BYTES = 30L << 30;
 
+    /** Three controllers, and a client or two. */
+    private static final int OTHER_PROCESSES = 5;
+
     private Server() {}
 
     /** What a node or controller prints once it has its port and its data folder. */
@@ -37,6 +40,15 @@ public final class Server {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         double heap = Math.clamp(memory * HEAP_SHARE / nodes, LEAST_HEAP_BYTES, MOST_HEAP_BYTES);
         return "-XX:MaxRAMPercentage=" + Math.min(100, 100 * heap / memory);
+    }
+
+    /**
+     * Options for a member of a local cluster with that many nodes. With under a quarter of a core each, the processes
+     * would take many minutes over the optimising compiler, and miss their time limits meanwhile.
+     */
+    public static List<String> compilerOptions(int nodes) {
+        boolean crowded = nodes + OTHER_PROCESSES > 4 * Runtime.getRuntime().availableProcessors();
+        return crowded ? List.of("-XX:TieredStopAtLevel=1") : List.of();
     }
 
     /** The arguments of {@code weft node}. */

@@ -12,6 +12,7 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.Folders;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
+import dev.weft.local.Server;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
 import java.io.IOException;
@@ -47,8 +48,10 @@ record LocalCheck(Workload workload, int nodes, boolean root, Set<FaultKind> kin
         try (Undo _ = new Undo(removeData);
                 LocalCluster cluster = LocalCluster.up(dir, spec, Lifetime.OWNED, LocalCheck::progress);
                 Watch watch = new Watch(cluster.config(), workload);
-                Clients clients =
-                        new Clients(dir, workload, (name, command) -> lab.ifPresent(it -> it.fit(name, command)))) {
+                Clients clients = new Clients(dir, workload, (name, command) -> {
+                    command.command().addAll(1, Server.compilerOptions(nodes));
+                    lab.ifPresent(it -> it.fit(name, command));
+                })) {
             Nemesis nemesis = new Nemesis(
                     new Stage(cluster, clients, lab),
                     watch,

@@ -45,3 +45,11 @@ their stacks is impossible, and waiting for a quiet moment never ends at `peak`.
 A `ReentrantLock` that a method leaves locked is in no footprint. Its node travels with the head as an anchor. An outside
 audit found that an ordinary thread with a dead anchor counted as outside, and went on under a new ID with no error while
 another thread took the lock. It now counts as inside until it has had its error.
+
+## Unlocked writes beside a dead thread
+
+A thread that died in an unsynchronized method left its fields marked until it was fenced, and others' saves skipped
+marked fields so as not to save its writes. For an array or a collection that skipped their own changes too, and the
+rollback then wiped them: calls returned, and their writes were lost. The simulation and `weft check` never saw it. A check written from the
+docs alone did, in 10 of 60,871 array stores under network cuts. No monitor promises to undo such a field, so now a
+living writer saves it as it is, and the rollback leaves alone what a living call has touched.

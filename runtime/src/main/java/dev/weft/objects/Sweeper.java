@@ -24,8 +24,8 @@ final class Sweeper {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
     private static final Duration SHORTEST_REST = Duration.ofMillis(50);
 
-    /** It rests this many times as long as it has looked. */
-    private static final int REST_FACTOR = 50;
+    /** It rests this many times as long as it has looked. A look is slow on a busy core too, so the factor is small. */
+    private static final int REST_FACTOR = 5;
 
     private final ObjectSpace space;
     private final Values values;

@@ -208,7 +208,7 @@ final class Causality {
                 cell.history = cell.history.without(site.ledger.lost);
             }
         };
-        site.rollbacks.undo(cell, Saves.ALL, dropVoidVersions, _ -> {
+        site.rollbacks.undo(cell, () -> Saves.ALL, dropVoidVersions, _ -> {
             cell.seen = cell.seen.beyond(undone[0]);
             cell.repairing = false;
             cell.wakeSleepers();

@@ -204,15 +204,6 @@ final class Cell {
         }
     }
 
-    /** The fields that dead strands may have changed without the monitor, and that have not been put back. */
-    long stained() {
-        long fields = 0;
-        for (int i = 0; stains != null && i < stains.size(); i++) {
-            fields |= stains.get(i).fields();
-        }
-        return fields;
-    }
-
     boolean hasWaiters() {
         return waiters != null && !waiters.isEmpty();
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Clears up after dead threads: undoes what they had not saved, and then frees their monitors. {@link Fence} says when.
@@ -78,15 +79,27 @@ final class Rollbacks {
             }
         };
         if (needsUndoing(cell, fields)) {
-            undo(cell, fields, () -> {}, _ -> forget.run());
+            undo(cell, () -> fields & ~inUse(cell), () -> {}, _ -> forget.run());
         } else {
             forget.run();
         }
     }
 
+    /** No monitor kept living threads out of a stained field, and putting it back would undo their writes too. */
+    private long inUse(Cell cell) {
+        long fields = 0;
+        try (var _ = site.loop.lock()) {
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                fields |= frame.strand.death == null ? frame.touched() : 0;
+            }
+        }
+        return fields;
+    }
+
     private void freeMonitor(Strand strand, Cell cell) {
         if (needsUndoing(cell, cell.heldTouched)) {
-            Strand janitor = undo(cell, cell.heldTouched, () -> {}, holder -> {
+            long fields = cell.heldTouched;
+            Strand janitor = undo(cell, () -> fields, () -> {}, holder -> {
                 if (holder.death == null) { // otherwise it is fenced in its turn
                     passOn(holder, cell);
                 }
@@ -112,7 +125,7 @@ final class Rollbacks {
      * Starts a janitor that puts the fields back. Both actions run under the lock, the first with no save under way. The
      * last runs even if the janitor fails, since it gives up the use of the cell that would keep newcomers out for ever.
      */
-    Strand undo(Cell cell, long fields, Runnable first, Consumer<Strand> last) {
+    Strand undo(Cell cell, LongSupplier fields, Runnable first, Consumer<Strand> last) {
         return site.origin.chore(janitor -> {
             try {
                 site.saves.rollBack(janitor, cell, fields, first);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,14 @@ final class Saves {
         }
     }
 
+    /** A call has come back to the innermost frame, whose local variables may lead into unreleased writes. */
+    void resumed(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && frame.aliased != 0 && strand.death == null && (unreleased(frame) & frame.aliased) != 0) {
+            entered(frame);
+        }
+    }
+
     void returning(Frame frame) {
         frame.takeBack();
         if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
@@ -78,7 +87,7 @@ final class Saves {
     /** A call is no release, so a change made only through an earlier read of a field may wait for the return. */
     void calling(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && (frame.written | frame.changed()) != 0) {
+        if (frame != null && ((frame.written | frame.changed()) != 0 || frame.before != null)) {
             checkpoint(strand);
         }
     }
@@ -90,31 +99,32 @@ final class Saves {
         }
         save(frame.strand, cell, body -> {
             long others = unreleased(frame);
-            if (others == 0) {
+            if (others == 0 && cell.stains == null) {
                 return site.app.save(body);
             }
-            return site.app.saveFields(body, Objects.requireNonNull(cell.state()), ownFields(frame, others));
+            // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
+            long own = others == 0 ? frame.touched() : ownFields(frame, others);
+            return site.app.saveFields(body, Objects.requireNonNull(cell.state()), own);
         });
         frame.markSaved();
     }
 
-    /** The fields that other threads may have changed and that this frame must not save. */
+    /** The fields that the monitor's holder may have changed, and that this frame must not save. */
     private long unreleased(Frame frame) {
         Cell cell = frame.cell;
-        if (cell.holder == null && cell.stains == null) {
+        if (cell.holder == null) {
             return 0;
         }
         try (var _ = site.loop.lock()) {
-            long fields = cell.stained();
-            return cell.holder == null || cell.holder == frame.strand ? fields : fields | cell.touchedBy(cell.holder);
+            return cell.holder == null || cell.holder == frame.strand ? 0 : cell.touchedBy(cell.holder);
         }
     }
 
     /** Of the fields that both sides reached, the frame owns those that changed during its call. */
     private long ownFields(Frame frame, long others) {
         long own = frame.written | (frame.marked() & ~others);
-        long both = frame.changed() & others & ~own;
         byte[] before = frame.before;
+        long both = (before == null ? frame.changed() : frame.marked()) & others & ~own;
         if (before == null) {
             return both == 0 ? own : own | (both & site.app.concurrentFields(frame.body()));
         }
@@ -161,7 +171,7 @@ final class Saves {
                 Frame frame = strand.frame;
                 // A frame that only saves for other threads has nothing to undo, and they may still be writing.
                 if (cell.holder == strand || frame == null || frame.marked() != 0) {
-                    restore(strand, cell, strand, cell.touchedBy(strand));
+                    restore(strand, cell, strand, () -> cell.touchedBy(strand));
                 }
                 throw e;
             }
@@ -253,8 +263,11 @@ final class Saves {
         }
     }
 
-    /** Puts the fields back, on a thread of the runtime's own. The action runs first, under the lock, with no save under way. */
-    void rollBack(Strand janitor, Cell cell, long fields, Runnable first) {
+    /**
+     * Puts the fields back, on a thread of the runtime's own. The action runs first, under the lock, with no save under
+     * way. The fields are asked for once no other thread runs in the object.
+     */
+    void rollBack(Strand janitor, Cell cell, LongSupplier fields, Runnable first) {
         janitor.await(() -> {
             if (cell.maker != null ? cell.sleep(janitor) : Snapshots.claim(janitor, cell)) {
                 first.run();
@@ -275,7 +288,7 @@ final class Saves {
      * Puts back the last saved state, but for what living threads are writing. A thread that may still refer to a
      * discarded part of the state must not carry on against it, and fails.
      */
-    private void restore(Strand saver, Cell cell, Strand culprit, long fields) {
+    private void restore(Strand saver, Cell cell, Strand culprit, LongSupplier fields) {
         Object body = cell.body;
         byte[] state = cell.state();
         if (body == null || state == null) {
@@ -284,7 +297,7 @@ final class Saves {
         long replaced;
         try {
             replaced = Snapshots.frozen(
-                    saver, cell, () -> site.app.restore(body, state, ~fields | keptFor(cell, culprit)));
+                    saver, cell, () -> site.app.restore(body, state, ~fields.getAsLong() | keptFor(cell, culprit)));
         } catch (RuntimeException | Error e) {
             try (var _ = site.loop.lock()) {
                 site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);

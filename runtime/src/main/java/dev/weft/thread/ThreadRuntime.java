@@ -228,7 +228,9 @@ public final class ThreadRuntime implements Threads {
         Strand strand = prepareCall(target);
         strand.depth++;
         try {
-            return perform(strand, Op.INVOKE, target, request).payload();
+            byte[] reply = perform(strand, Op.INVOKE, target, request).payload();
+            strand.site.saves.resumed(strand);
+            return reply;
         } finally {
             strand.depth--;
         }

@@ -147,11 +147,16 @@ final class LoneNode implements AutoCloseable {
             case "load" -> put(new Counter(), arguments[1]);
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
+            case "saveFields" ->
+                ((Long) arguments[2] & 1) == 0 ? arguments[1] : new byte[] {((Counter) arguments[0]).value};
+            case "concurrentFields" -> 0L;
             case "restore" -> {
                 if (restoreFails) {
                     throw new IllegalStateException("a hashCode threw");
                 }
-                put((Counter) arguments[0], arguments[1]);
+                if (((Long) arguments[2] & 1) == 0) {
+                    put((Counter) arguments[0], arguments[1]);
+                }
                 yield 0L;
             }
             case "failure" -> throw new AssertionError(arguments[0]);

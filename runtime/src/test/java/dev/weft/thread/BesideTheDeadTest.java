@@ -1,0 +1,101 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.COUNTER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.thread.LoneNode.Counter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes made without the monitor, into a field that a dead thread has touched and that has not been put back yet. */
+class BesideTheDeadTest {
+    private final LoneNode node = new LoneNode();
+    private final Function<Frame, Byte> read = node.method;
+
+    @AfterEach
+    void close() {
+        node.close();
+    }
+
+    /** The barrier that would fence the thread stays open. */
+    private void dieAfterReaching(boolean locked) throws Exception {
+        node.openBarrier();
+        node.method = frame -> {
+            if (locked) {
+                node.threads.enter(COUNTER);
+            }
+            frame.reached |= 1;
+            node.kill(node.threads.current());
+            return node.threads.call(COUNTER, Reply.EMPTY)[0];
+        };
+        ended(node.call());
+    }
+
+    private void fence() {
+        node.endBarrier();
+        node.awaitTicks(5);
+    }
+
+    private void assertKept(int value) throws Exception {
+        node.method = read;
+        assertThat(ended(node.call()).value()).isEqualTo((byte) value);
+        assertThat(node.written()).isEqualTo((byte) value);
+    }
+
+    private static byte change(Frame frame, int value) {
+        frame.reached |= 1;
+        ((Counter) frame.body()).value = (byte) value;
+        return 0;
+    }
+
+    @Test
+    void oneThatHasReturnedIsSaved() throws Exception {
+        dieAfterReaching(false);
+        node.method = frame -> change(frame, 5);
+        ended(node.call());
+
+        assertThat(node.written()).isEqualTo((byte) 5);
+        fence();
+        assertKept(5);
+    }
+
+    @Test
+    void oneThatIsUnderWayIsNotUndone() throws Exception {
+        dieAfterReaching(false);
+        CompletableFuture<Boolean> changed = new CompletableFuture<>();
+        CompletableFuture<Boolean> leave = new CompletableFuture<>();
+        node.method = frame -> {
+            change(frame, 6);
+            changed.complete(true);
+            leave.join();
+            return 0;
+        };
+        Threads.Outcome writer = node.call();
+        changed.get();
+        fence();
+        leave.complete(true);
+
+        assertThat(ended(writer).thrown()).isNull();
+        assertKept(6);
+    }
+
+    @Test
+    void oneMadeThroughALocalVariableAfterACallIsSavedBesideADeadHolder() throws Exception {
+        dieAfterReaching(true);
+        node.method = frame -> {
+            change(frame, 7);
+            node.method = read;
+            node.threads.call(COUNTER, Reply.EMPTY);
+            ((Counter) frame.body()).value = 8;
+            return 0;
+        };
+        ended(node.call());
+
+        assertThat(node.written()).isEqualTo((byte) 8);
+        fence();
+        assertKept(8);
+    }
+}

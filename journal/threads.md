@@ -53,3 +53,10 @@ marked fields so as not to save its writes. For an array or a collection that sk
 rollback then wiped them: calls returned, and their writes were lost. The simulation and `weft check` never saw it. A check written from the
 docs alone did, in 10 of 60,871 array stores under network cuts. No monitor promises to undo such a field, so now a
 living writer saves it as it is, and the rollback leaves alone what a living call has touched.
+
+## A footprint that was no prefix
+
+One simulation seed in 100,000 (70182 at e410b6e) freed a lock while its thread still ran two hops away. The lock's node had
+remembered the footprint up to a re-entry of that lock. A re-entry ends without a message, so it went on naming a node
+that the thread had long left. When that node died, only the lock's node blamed it, and the members downstream had already
+reported to the barrier. A member now remembers the footprint only up to its outermost holds.

@@ -93,7 +93,7 @@ final class Calls {
                 return null;
             }
             int before = strand.footprint.size();
-            if (strand.footprint.through(site.self) == 0) {
+            if (!strand.footprint.names(site.self)) {
                 strand.footprint.push(site.self, 0);
             }
             Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
@@ -263,8 +263,7 @@ final class Calls {
     }
 
     private boolean headLeft(Strand strand) {
-        int kept = strand.outcall == null ? 0 : strand.outcall.footprint;
-        strand.footprint.truncate(Math.max(kept, strand.footprint.through(site.self)));
+        strand.footprint.leave(site.self, strand.outcall == null ? 0 : strand.outcall.footprint);
         if (strand.outcall != null) {
             return true;
         }

@@ -69,13 +69,27 @@ final class Footprint implements Writable {
         size = Math.min(size, newSize);
     }
 
-    /** The size of the shortest prefix that has all of the member's entries. */
-    int through(long member) {
-        int end = size;
-        while (end > 0 && member(end - 1) != member) {
-            end--;
+    boolean names(long member) {
+        for (int i = size - 1; i >= 0; i--) {
+            if (member(i) == member) {
+                return true;
+            }
         }
-        return end;
+        return false;
+    }
+
+    /**
+     * Cuts it to what the member may remember once the head has left: at least {@code kept} entries, and all its holds.
+     * A re-entry does not count, since it ends without a message, and so may the holds below it.
+     */
+    void leave(long member, int kept) {
+        while (size > kept && (member(size - 1) != member || isReentry(size - 1))) {
+            size--;
+        }
+    }
+
+    private boolean isReentry(int index) {
+        return monitor(index) != 0 && find(monitor(index), index) >= 0;
     }
 
     /** The incarnation on which the thread holds the monitor, or 0. */

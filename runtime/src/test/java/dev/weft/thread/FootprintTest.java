@@ -48,7 +48,7 @@ class FootprintTest {
         Footprint footprint = chain();
         assertThat(List.of(1L, 2L, 3L, 4L)).map(footprint::through).containsExactly(1, 4, 3, 0);
 
-        footprint.truncate(footprint.through(3));
+        footprint.leave(3, 0);
         footprint.truncate(9);
         assertThat(footprint.size()).isEqualTo(3);
         assertThat(footprint.holdsTwice(DOCK)).isFalse();
@@ -81,5 +81,15 @@ class FootprintTest {
 
             assertThat(new MonitorNames(secret).of(ref)).isEqualTo(reference.doFinal() | 1);
         }
+    }
+
+    /** The thread may leave the ship without a word to member 2, which would then blame the eviction of member 3. */
+    @Test
+    void aMemberRemembersNothingThatLiesBetweenItsHoldAndAReentry() {
+        Footprint footprint = chain();
+        footprint.leave(2, 0);
+
+        assertThat(footprint.holder(DOCK)).isEqualTo(2);
+        assertThat(footprint.names(3)).isFalse();
     }
 }

@@ -44,9 +44,9 @@ class FootprintTest {
     }
 
     @Test
-    void aMemberKeepsThePrefixThatHasAllItsEntries() {
+    void aMemberKeepsThePrefixThatHasAllItsHolds() {
         Footprint footprint = chain();
-        assertThat(List.of(1L, 2L, 3L, 4L)).map(footprint::through).containsExactly(1, 4, 3, 0);
+        assertThat(List.of(1L, 2L, 3L, 4L)).map(footprint::names).containsExactly(true, true, true, false);
 
         footprint.leave(3, 0);
         footprint.truncate(9);

@@ -30,7 +30,7 @@ One run each, 12 cores, 5 s windows, 2,000,000 objects, the two commits in turn 
 The second commit also has a change to the store's pages and the heap's flags, so the CPU columns are not the save design's
 alone.
 
-On nine real machines (`docs/scale.md`) the overlapped design held `hot` at 500 plans/s, and the other held no rate that was
+On nine real machines (`journal/scale.md`) the overlapped design held `hot` at 500 plans/s, and the other held no rate that was
 tried. A first round there put the price at 14 to 22% more CPU. With the two sets of machines swapped it was between 15% less
 and 6% more, so that round had mostly measured the machines.
 

@@ -1,7 +1,7 @@
-# The first runs on real machines
+# Runs on real machines
 
 **Problem.** Everything had run on one large machine, over loopback and so without TLS. The real ones had two cores for
-four nodes, and a network on which each packet costs about 0.1 ms of CPU. The figures are in `docs/scale.md`.
+four nodes, and a network on which each packet costs about 0.1 ms of CPU. Today's figures are in `docs/scale.md`.
 
 ## Cold nodes evicted each other
 
@@ -47,6 +47,54 @@ questions share a few messages. With 100, each is a packet. `peak` at 500 plans 
 
 The second is used above 32 nodes. That number is a guess between 9 and 100, and `hot` was not run above it. With the limit
 at 0, 3,000 simulation seeds passed; the committed simulation's usual clusters are too small to reach the rule.
+
+## The two ways to save, on nine machines
+
+One node a machine, 100,000 objects, 6 s windows. *Held* is the same code, but for a release that waits for its save before
+it frees the lock. The two ran side by side on two sets of machines, and then swapped sets, with a later build (70f844c). A cell gives
+the first round and then the second.
+
+| load | overlapped: p99 ms | CPU-s per 1,000 | kB a plan | held: p99 ms | CPU-s per 1,000 | kB a plan |
+| --- | --- | --- | --- | --- | --- | --- |
+| `plan` 500 | 40; 60 | 7.8; 7.0 | 8.5; 8.7 | 71; 56 | 6.7; 6.6 | 7.0; 6.8 |
+| `plan` 2,000 | 120; 107 | 2.4; 2.2 | 6.2; 6.6 | 129; 118 | 2.1; 2.1 | 5.9; 5.9 |
+| `plan` 4,000 | 3,849; 4,002 done | 1.4; 1.1 | 5.1; 5.5 | 3,391; 3,436 done | 1.3; 1.3 | 5.2; 5.0 |
+| `hot` 500 | 46; 30 | 6.2; 5.5 | 9.2; 9.1 | 2,429; 845 | 5.1; 6.1 | 7.1; 7.1 |
+| `hot` 1,000 | 2,494; 87 | 3.8; 3.3 | 8.4; 8.4 | 739; 665 done | 3.7; 4.9 | 7.1; 7.2 |
+| `peak` 1,000 | 79; 92 | 5.0; 4.1 | 9.7; 9.9 | 99; 100 | 4.1; 4.8 | 9.2; 9.3 |
+
+Overlapped saves held `hot` at 500 in both rounds, and `plan` at 500 in one. The other design held no rate that was tried.
+The two sets of machines differ in CPU per plan by about as much as the designs do.
+
+| a node is killed under `peak` at 1,000 | overlapped | held |
+| --- | --- | --- |
+| slowest failure error | 6.8 s, which breaks P6; 2.8 s | 4.3 s; 2.7 s |
+| back to full rate | not within the window's 20 s; 5.6 s | not within 20 s; 21.6 s |
+| violations | 5; 1, an interrupt of 207 ms | 30; 16 |
+
+## The second round
+
+Between the rounds came the concurrent collector, admission and deadlines for calls.
+
+| | about 70f844c | 459b90a | e410b6e |
+| --- | --- | --- | --- |
+| `weft check`, 9 nodes, mixed faults and hot keys | both passed | both passed | both passed |
+| `weft check`, 36 nodes | broke P2, P3, P6, PROGRESS, HEALTH | broke P2, P3, PROGRESS, HEALTH | broke P3, PROGRESS |
+| 400 nodes: the controllers' machines | 4 cores, with nodes | 2 cores, with nodes | 2 cores, alone |
+| at 2,000 a second under faults: p50, p99 ms | 97, 555 | lost its controllers at the first fault | 154, 681 |
+| violations; healthy nodes evicted | 55; 0 | | 375; 5 |
+| overloaded: offered, done | 7,700; 4,258, with 90,000 live threads and 226 failures | 4,000; 2,303 | 4,000; 3,538, with 12,000 live and no failure |
+
+So the large run did not get faster, and its time limits fared worse. The rounds had different machines and faults, and
+each is one run, so we cannot say how much of that is the code. CPU per plan at 2,000 stayed at about 34 s per 1,000.
+
+We guessed that a controller, at 0.15 cores, could share any machine. At 459b90a one shared the busiest, whose packets
+queued with the nodes'. Once the leader was gone, every lease and vote needed that controller. The next run gave the
+controllers their own machines, which avoids the weakness and does not cure it.
+
+An interrupt that takes over 40 ms goes to every member, and at 400 nodes under load about half do. With a round every
+10 ms, a client's machine sent 24,000 packets a second at 1,900 plans. Rounds are now up to 40 ms apart, and it sent
+19,000 at 2,000. Those runs differed in other ways too, and we have not measured what the wider gap adds to a late interrupt.
 
 ## Not tried
 

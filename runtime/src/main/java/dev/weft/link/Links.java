@@ -26,9 +26,6 @@ public interface Links {
     /** Writes the message now and sends it at the end of the batch. The target may be this member, or evicted. */
     void send(long to, Lane lane, Writable message);
 
-    /** Has what was sent to that member leave now, rather than with the rest of the batch. */
-    default void expedite(long to) {}
-
     void handle(Lane lane, Handler handler);
 
     /** Bytes sent to the peer on that lane and not yet acknowledged. */

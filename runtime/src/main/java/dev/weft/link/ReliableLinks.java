@@ -69,14 +69,6 @@ public final class ReliableLinks implements Links {
     }
 
     @Override
-    public void expedite(long to) {
-        Peer peer = peers.get(to);
-        if (peer != null && loop.expedite()) {
-            peer.flush(frame);
-        }
-    }
-
-    @Override
     public void handle(Lane lane, Handler handler) {
         handlers[lane.ordinal()] = handler;
     }

@@ -23,8 +23,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>poll the sockets, sleeping there if there is nothing to do;
  *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
- *       while threads are ready and the batch is young. Between threads, read the sockets now and then, and write what
- *       has been expedited;
+ *       while threads are ready and the batch is young;
  *   <li>run Netty's tasks, which write each connection once.
  * </ol>
  *
@@ -33,11 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
     private static final long BATCH_NANOS = 1_000_000;
-    /** While urgent threads are about, a batch reads the sockets this often, so that one need not wait for its end. */
-    private static final long LISTEN_NANOS = 300_000;
-
-    private static final long EXPEDITE_GAP_NANOS = 400_000;
-
     private static final long HOLD_UP_MEMORY_NANOS = 10_000_000;
     private static final long STAY_AWAKE_NANOS = 500_000;
     private static final int POSTED_PER_ROUND = 4_096;
@@ -70,8 +64,6 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /** When a thread last left here with a contended lock. It only steers. */
     private long holdUpNanos;
-
-    private long expeditedNanos;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
@@ -136,15 +128,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public boolean expedite() {
+    public void expectUrgent() {
         holdUpNanos = nanoTime();
-        // With many such threads, each one's own write would cost more than it saves.
-        if (holdUpNanos - expeditedNanos < EXPEDITE_GAP_NANOS) {
-            return false;
-        }
-        expeditedNanos = holdUpNanos;
-        scheduler.wantLoopTurn();
-        return true;
     }
 
     @Override
@@ -284,21 +269,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private long runBatch(long start) {
         long now = start;
         long deadline = now + BATCH_NANOS;
-        scheduler.readmitRefused();
+        scheduler.beginBatch(deadline);
         scheduler.backlog.batchBegins(now);
         while (true) {
             runDue(now);
-            while (scheduler.hasReady()) {
-                boolean listens = now - holdUpNanos < HOLD_UP_MEMORY_NANOS && deadline - now > LISTEN_NANOS;
-                scheduler.runUntil(listens ? now + LISTEN_NANOS : deadline);
+            if (scheduler.hasReady()) {
                 Thread.yield();
-                now = nanoTime();
-                if (now - deadline >= 0 || !scheduler.hasReady()) {
-                    break;
-                }
-                sockets.runNonBlockingTasks(0);
-                sockets.run(NO_WAIT, NO_TASKS);
-                now = nanoTime();
             }
             try (var _ = lock()) {
                 while (!batchEnd.isEmpty()) {

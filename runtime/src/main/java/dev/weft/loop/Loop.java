@@ -29,13 +29,8 @@ public interface Loop {
     /** An unstarted virtual thread on this loop's first-in-first-out scheduler. Any thread may call this. */
     Thread newThread(Runnable body, Gate gate);
 
-    /**
-     * The caller, who holds the lock, has just sent off a thread that holds a contended lock. The loop stays alert for the
-     * answer. If it returns true, it also writes what the connections have, without waiting for the batch to end.
-     */
-    default boolean expedite() {
-        return false;
-    }
+    /** The caller, who holds the lock, has sent off a thread that others queue behind. The loop stays alert for it. */
+    default void expectUrgent() {}
 
     /** Whether the calling thread has used up its time slice, and should yield. Needs no lock. */
     default boolean sliceUsed() {

@@ -80,16 +80,13 @@ final class Scheduler {
 
     private volatile @Nullable OsThread leaderOs;
 
-    /** The loop's thread is wanted as soon as the urgent threads have run. It only steers. */
-    private boolean turnWanted;
-
     /** The leader's own. */
     private int urgentInARow;
 
     private int stretches;
 
     private volatile boolean leaderParked;
-    private volatile long turnDeadline;
+    private volatile long batchDeadline;
 
     /** Updated without care for races: it only steers. */
     private long meanStretchNanos;
@@ -142,10 +139,6 @@ final class Scheduler {
         }
     }
 
-    void wantLoopTurn() {
-        turnWanted = true;
-    }
-
     /** How many threads the leader has taken up since the last call. */
     int takeStretches() {
         int taken = stretches;
@@ -183,9 +176,9 @@ final class Scheduler {
     }
 
     /** The leader comes back to the loop's thread at the deadline, or when nothing is ready. */
-    void runUntil(long deadline) {
-        turnDeadline = deadline;
-        turnWanted = false;
+    void beginBatch(long deadline) {
+        batchDeadline = deadline;
+        readmitRefused();
     }
 
     boolean sliceUsed() {
@@ -268,7 +261,7 @@ final class Scheduler {
             long owedUntil = now + owedNanos;
             for (Task task = takeReady();
                     task != null;
-                    task = now - owedUntil >= 0 && isTurnDue(now) ? null : takeReady()) {
+                    task = now - owedUntil >= 0 && now - batchDeadline >= 0 ? null : takeReady()) {
                 if (!run(carrier, task, now)) {
                     return;
                 }
@@ -305,10 +298,6 @@ final class Scheduler {
         turn.run();
         long took = System.nanoTime() - start;
         return took < SLOW_TURN_NANOS ? 0 : Math.min(OWED_PER_TURN * took, MOST_OWED_NANOS);
-    }
-
-    private boolean isTurnDue(long now) {
-        return now - turnDeadline >= 0 || (turnWanted && urgent.isEmpty());
     }
 
     /** Reached only while the loop's thread waits for a lock. */
@@ -412,7 +401,7 @@ final class Scheduler {
         return meanStretchNanos > COMPUTE_BOUND_NANOS && pool.cores > 1 && count <= readyHelpers && !ready.isEmpty();
     }
 
-    void readmitRefused() {
+    private void readmitRefused() {
         for (Task task = refused.poll(); task != null; task = refused.poll()) {
             ready.add(task);
         }

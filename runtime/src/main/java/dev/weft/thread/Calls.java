@@ -133,13 +133,11 @@ final class Calls {
         }
     }
 
-    /** A contended lock is held for as long as its holder travels, so that holder waits for no batch. */
     private void sendHead(Strand strand, long to, Message message) {
         site.send(to, message);
         site.ledger.gossip(to);
         if (strand.isUrgent()) {
-            site.ledger.tell(to);
-            site.links.expedite(to);
+            site.loop.expectUrgent();
         }
     }
 

@@ -339,15 +339,8 @@ final class Ledger {
                     new AskSaved(questions.removeFirst().toLongArray()));
         }
         while (!answers.isEmpty()) {
-            tell(answers.firstLongKey());
-        }
-    }
-
-    /** Sends the peer what has been gathered for it. */
-    void tell(long peer) {
-        LongArrayList pairs = answers.remove(peer);
-        if (pairs != null) {
-            site.send(peer, new TellSaved(pairs.toLongArray()));
+            site.send(
+                    answers.firstLongKey(), new TellSaved(answers.removeFirst().toLongArray()));
         }
     }
 

@@ -52,6 +52,11 @@ ZGC gets no large pages by default, and takes the slow path for every park. Gene
 byte arrays, which cost nothing to mark. So it is plain Shenandoah. **The price:** below saturation, `plan` is slower than
 under a well-tuned G1, and Oracle's JDK is out. The G1 settings are at commit 37fb7ee.
 
+That price was larger than these pairs suggested. They compared overload, where G1 collapses, and not the highest rate held.
+On 8 nodes `plan` now holds 20,000 to 24,000, where 37fb7ee held 30,000. Inlining and the express lane were ruled out, so
+the collector is the likely cause, since it rewrites each stack as it parks, but that is not isolated. Not tried: G1 with
+the later admission and compiler settings, which may get through a kill too.
+
 ## When to collect
 
 - A soft limit of 48 MB made an idle ZGC node collect without end (52% of a core). A timer cost 3% when idle.

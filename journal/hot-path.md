@@ -62,8 +62,11 @@ against 16,200 plans/s on 4 nodes, side by side). On 4 cores compiling then ende
 
 On `plan` the hottest lock is held about 80% of the time at the target rate, so its holders' messages were written at once.
 Under overload a sixth of all hops became such holders, each with a system call of its own, and 8 nodes fell from about
-35,000 plans/s to 21,000 (three runs each). Tests on 4 nodes had hidden it, and I had put one bad 8-node run down to noise. Now
-only a holder that leaves a queue behind it is urgent, and at most one is written early every 0.4 ms.
+35,000 plans/s to 21,000 (three runs each). Tests on 4 nodes had hidden it, and I had put one bad 8-node run down to noise. Next,
+only a holder that left a queue behind it was urgent, and at most one was written early every 0.4 ms (commit afeb05a). That
+held the same rates as no express lane at all, with shorter tails past the limit but 26,000 to 27,600 plans/s in overload
+against 29,000 to 30,700. It gave `hot` nothing, so it is gone. Those runs also had the JDK's own inlining limits on the
+express lane's side, and held no more for it.
 
 ## Smaller things
 
@@ -76,3 +79,8 @@ only a holder that leaves a queue behind it is urgent, and at most one is writte
 
 None was timed alone; each is below the noise of the machine. `Pacer` still has no clean measurement: on 4 cores, gaps and
 batches of up to 3 ms gave 3,980 plans/s against 3,600 with 1 ms, in one pair of runs.
+
+## Figures of release 0.1.0
+
+Three runs each on 12 cores, in turn with Hazelcast: `plan` held 30,000, 35,000 and 30,000 against 15,000; `hot` held 7,500 and
+9,000 against 3,000 and 4,200, and a third pair gave no ratio.

@@ -44,3 +44,7 @@ Three runs of each in turn, on 16 cores of an otherwise idle machine:
 | slowest error, s | 4.2 to 18.2 | 0.6 to 0.9 |
 | back to full rate, s | not within 16 | 5.5 to 6.9 |
 | violations | 54 to 605 | 0 |
+
+A second collector thread and less inlining then brought p99 to 19-39 ms in three runs, all held; four threads gave 23-32.
+Cancels' p99 was 16 to 20 ms in those, and is 50 to 59 at d37cfc0. In between, the scheduler changed twice and the warm-up was
+5 s shorter; which of these did it is not known.

@@ -67,6 +67,6 @@ the later admission and compiler settings, which may get through a kill too.
 
 ## A JDK race
 
-In about one of a hundred starts, `invokeExact` threw "handle's method type (Identity)Object but found (Identity)Object"
+Once, in about a hundred starts, `invokeExact` threw "handle's method type (Identity)Object but found (Identity)Object"
 for good: the JDK had interned two equal `MethodType`s. Caffeine and Jackson have reports of the same. Fifteen seconds of
 interning under each of three collectors did not reproduce it, so the cause is unknown. Weft now uses `invoke`.

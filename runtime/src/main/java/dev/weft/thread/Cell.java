@@ -36,9 +36,8 @@ final class Cell {
 
     boolean mustStay;
 
-    /** Null if there are none; see {@link Rollbacks}. */
-    @Nullable
-    List<Stain> stains;
+    /** How many of its stains have not been wiped; see {@link Rollbacks}. */
+    int stains;
 
     @Nullable
     Object body;
@@ -189,19 +188,6 @@ final class Cell {
             }
         }
         return touched;
-    }
-
-    void addStain(Stain stain) {
-        if (stains == null) {
-            stains = new ArrayList<>();
-        }
-        stains.add(stain);
-    }
-
-    void removeStain(Stain stain) {
-        if (stains != null && stains.remove(stain) && stains.isEmpty()) {
-            stains = null;
-        }
     }
 
     boolean hasWaiters() {

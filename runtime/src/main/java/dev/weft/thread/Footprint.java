@@ -99,7 +99,8 @@ final class Footprint implements Writable {
     }
 
     boolean holdsTwice(long monitor) {
-        return find(monitor, Math.max(0, find(monitor, size))) >= 0;
+        int index = find(monitor, size);
+        return index >= 0 && isReentry(index);
     }
 
     /** Takes off the newest hold of the monitor, if there is one. */

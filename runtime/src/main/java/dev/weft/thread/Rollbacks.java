@@ -33,13 +33,13 @@ final class Rollbacks {
 
     /** A dead strand leaves fields that it may have changed without the monitor. */
     void stain(Strand strand, Cell cell, long fields) {
-        Cell.Stain stain = new Cell.Stain(cell, fields);
+
         site.cells.use(cell);
         if (strand.stains == null) {
             strand.stains = new ArrayList<>();
         }
-        strand.stains.add(stain);
-        cell.addStain(stain);
+        strand.stains.add(new Cell.Stain(cell, fields));
+        cell.stains++;
     }
 
     /** The dead strand has left all shared calls and monitors here. */
@@ -73,8 +73,8 @@ final class Rollbacks {
     private void wipe(Cell cell, List<Cell.Stain> stains) {
         long fields = stains.stream().mapToLong(Cell.Stain::fields).reduce(0, (a, b) -> a | b);
         Runnable forget = () -> {
-            for (Cell.Stain stain : stains) {
-                cell.removeStain(stain);
+            for (int i = 0; i < stains.size(); i++) {
+                cell.stains--;
                 site.cells.leave(cell);
             }
         };

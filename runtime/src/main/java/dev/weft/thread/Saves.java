@@ -99,7 +99,7 @@ final class Saves {
         }
         save(frame.strand, cell, body -> {
             long others = unreleased(frame);
-            if (others == 0 && cell.stains == null) {
+            if (others == 0 && cell.stains == 0) {
                 return site.app.save(body);
             }
             // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.

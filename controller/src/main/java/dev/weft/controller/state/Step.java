@@ -105,7 +105,8 @@ final class Step {
     }
 
     private void goOnFrom(Command.GoOnFrom earlier) {
-        if (state.members.keySet().stream().anyMatch(incarnation -> incarnation < earlier.epoch() + EPOCH_MARGIN)) {
+        long lowest = state.members.keySet().stream().min(Long::compare).orElse(used);
+        if (lowest < earlier.epoch() + EPOCH_MARGIN) {
             forgetEverybody(Math.max(used, earlier.epoch()), "a backup is being restored");
         }
         state.placer.goOnAbove(earlier.term() + TERM_MARGIN);

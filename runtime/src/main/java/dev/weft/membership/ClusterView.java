@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,14 +140,24 @@ public final class ClusterView implements View, Writable {
         return roster.find(incarnation);
     }
 
+    /** A new era evicts members that it has no record of, so one without a departure may belong to the newest fence. */
+    @Override
+    public boolean isFenced(long incarnation) {
+        return member(incarnation) == null
+                && stableEpoch >= departure(incarnation).map(Departure::epoch).orElse(fenceEpoch);
+    }
+
     @Override
     public String describeGone(long incarnation) {
-        for (Departure departure : departures) {
-            if (departure.incarnation() == incarnation) {
-                return departure.toString();
-            }
-        }
-        return "member " + incarnation + " is no longer in the cluster";
+        return departure(incarnation)
+                .map(Departure::toString)
+                .orElseGet(() -> "member " + incarnation + " is no longer in the cluster");
+    }
+
+    private Optional<Departure> departure(long incarnation) {
+        return departures.stream()
+                .filter(departure -> departure.incarnation() == incarnation)
+                .findFirst();
     }
 
     /** The most recent evictions, oldest first. */

@@ -25,6 +25,11 @@ public interface View {
     @Nullable
     Member member(long incarnation);
 
+    /** Whether that incarnation is gone and its threads are fenced. Until then it may still run on its last lease. */
+    default boolean isFenced(long incarnation) {
+        return member(incarnation) == null && stableEpoch() >= fenceEpoch();
+    }
+
     /** Words for an error message: a recently evicted incarnation's name and why it went. */
     String describeGone(long incarnation);
 

@@ -65,7 +65,7 @@ final class Interrupts {
     CompletableFuture<Void> send(ThreadId thread) {
         Sent sent = new Sent(
                 new Interrupt(thread, site.self, ++lastNumber), site.loop.nanoTime(), 0, new CompletableFuture<>());
-        if (site.isGone(thread.origin())) {
+        if (site.view().isFenced(thread.origin())) {
             sent.done.complete(null);
             return sent.done;
         }
@@ -188,10 +188,10 @@ final class Interrupts {
         strays.put(interrupt.thread(), new Strays(now, interrupts));
     }
 
-    /** A thread does not outlive its origin. */
+    /** A thread does not outlive its origin, but it can still succeed there after the eviction, until that is fenced. */
     void viewChanged() {
         for (Sent sent : List.copyOf(unacknowledged.values())) {
-            if (site.isGone(sent.interrupt.thread().origin())) {
+            if (site.view().isFenced(sent.interrupt.thread().origin())) {
                 acknowledged(sent.interrupt.number());
             }
         }

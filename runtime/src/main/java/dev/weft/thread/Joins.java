@@ -37,7 +37,7 @@ final class Joins {
 
     private Query ask(ThreadId thread, boolean probe, LongFunction<Message> question) {
         Query query = new Query(++lastNumber, thread, probe, new CompletableFuture<>());
-        if (site.isGone(thread.origin())) {
+        if (needsNoAnswer(query)) {
             query.reply.complete(originGone(query));
         } else {
             open.put(query.number, query);
@@ -82,7 +82,7 @@ final class Joins {
 
     void viewChanged() {
         for (Query query : List.copyOf(open.values())) {
-            if (site.isGone(query.thread.origin())) {
+            if (needsNoAnswer(query)) {
                 answered(new Joined(query.number, originGone(query)));
             }
         }
@@ -91,6 +91,12 @@ final class Joins {
     void expelled(String reason) {
         open.values().forEach(query -> query.reply.completeExceptionally(new ThreadFailedError(reason)));
         open.clear();
+    }
+
+    /** An error is due as soon as the origin is evicted (P6). To say that its thread is not alive must await the fence. */
+    private boolean needsNoAnswer(Query query) {
+        long origin = query.thread.origin();
+        return query.probe ? site.view().isFenced(origin) : site.isGone(origin);
     }
 
     private Reply originGone(Query query) {

@@ -63,6 +63,19 @@ class ClusterViewTest {
     }
 
     @Test
+    void aMemberIsFencedOnceItsOwnEvictionIsStable() {
+        ClusterView evicted = first.apply(next);
+        ClusterView inLaterBarrier = evicted.apply(
+                new ViewDelta(5, 6, 6, 5, List.of(), List.of(), List.of(), List.of(), List.of(), NO_SHARDS));
+
+        assertThat(evicted.isFenced(2)).isFalse();
+        assertThat(inLaterBarrier.isFenced(2)).isTrue();
+        assertThat(inLaterBarrier.isFenced(4)).as("of which there is no record").isFalse();
+        assertThat(withStableEpoch(inLaterBarrier, 6).isFenced(4)).isTrue();
+        assertThat(withStableEpoch(inLaterBarrier, 6).isFenced(1)).isFalse();
+    }
+
+    @Test
     void aLiveMembersStuckThreadsOutlastTheBarrier() {
         assertThat(withStableEpoch(first, first.fenceEpoch()).stuck())
                 .hasSize(1)

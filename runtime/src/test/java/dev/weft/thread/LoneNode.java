@@ -61,6 +61,7 @@ final class LoneNode implements AutoCloseable {
     private long primary = SELF;
     private long epoch = 10;
     private long stableUpTo = Long.MAX_VALUE;
+    private boolean peerEvicted;
     private long written;
     private long lastSavable = Long.MAX_VALUE;
     private byte @Nullable [] stored;
@@ -76,9 +77,11 @@ final class LoneNode implements AutoCloseable {
             case "primary" -> (Object) primary;
             default -> 1;
         });
-        View view = fake(View.class, (name, _) -> switch (name) {
+        View view = fake(View.class, (name, arguments) -> switch (name) {
             case "shards" -> map;
-            case "member" -> fake(View.Member.class, (_, _) -> "a member");
+            case "member" -> isEvicted(arguments[0]) ? null : fake(View.Member.class, (_, _) -> "a member");
+            case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
+            case "describeGone" -> "evicted by the test";
             case "condemned" -> Map.copyOf(condemned);
             case "stuck" -> List.of();
             case "members" -> Collections.nCopies(nodes, someNode);
@@ -114,6 +117,10 @@ final class LoneNode implements AutoCloseable {
             site = Objects.requireNonNull(runtime.site());
             site.ledger.advanced(0);
         }
+    }
+
+    private boolean isEvicted(Object member) {
+        return peerEvicted && member.equals(PEER);
     }
 
     private boolean condemn(ThreadId thread) {
@@ -207,6 +214,14 @@ final class LoneNode implements AutoCloseable {
             epoch++;
             site.viewChanged(site.view(), site.view());
             return epoch;
+        }
+    }
+
+    /** Leaves the barrier open. */
+    void evictPeer() {
+        try (var _ = loop.lock()) {
+            peerEvicted = true;
+            openBarrier();
         }
     }
 

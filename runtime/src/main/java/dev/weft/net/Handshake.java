@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the channel
 final class Handshake extends ByteToMessageDecoder {
     /** Of everything that members and controllers send each other. */
-    static final int WIRE_VERSION = 2;
+    static final int WIRE_VERSION = 3;
 
     private static final int MAGIC = 0x57454654;
     private static final int NONCE_BYTES = 16;

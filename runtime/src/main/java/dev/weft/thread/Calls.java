@@ -38,9 +38,13 @@ final class Calls {
             site.loans.awaitStamp(strand, strand.frame.cell);
         }
         for (int bounces = 0; ; bounces++) {
-            strand.await(route::find);
+            strand.await(route::setOut);
             if (route.isHere()) {
-                return site.operations.run(strand, op, route, payload);
+                try {
+                    return site.operations.run(strand, op, route, payload);
+                } finally {
+                    route.awaitSavesIfTimed();
+                }
             }
             Reply reply = callOut(strand, route, payload);
             if (isFinal(strand, route, reply, bounces)) {
@@ -77,7 +81,7 @@ final class Calls {
         } finally {
             endCall(strand, route, call);
         }
-        awaitSaves(strand, call);
+        route.awaitSavesIfTimed();
         return Objects.requireNonNull(call.reply);
     }
 
@@ -96,10 +100,10 @@ final class Calls {
             if (!strand.footprint.names(site.self)) {
                 strand.footprint.push(site.self, 0);
             }
-            Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
+            Strand.Outcall call = strand.new Outcall(route, before);
             strand.outcall = call;
             count(target, 1);
-            int delay = site.deadlines.leaving(strand, call, route);
+            int delay = site.deadlines.leaving(strand, call);
             Baggage baggage = strand.depart();
             sendHead(
                     strand,
@@ -122,14 +126,6 @@ final class Calls {
             if (entered) {
                 strand.footprint.push(call.target, strand.nameOf(route.ref));
             }
-        }
-    }
-
-    /** For a call that has a deadline, the wait for the callee's saves counts too. */
-    private static void awaitSaves(Strand strand, Strand.Outcall call) {
-        if (call.timed) {
-            strand.resume();
-            call.timed = false;
         }
     }
 
@@ -176,7 +172,7 @@ final class Calls {
         warnIfOverloaded(strand);
 
         if (call.delayMillis() > 0) {
-            site.deadlines.arrived(strand, from, call.ref());
+            site.vouchers.arrived(strand, from, call);
         }
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;

@@ -1,11 +1,11 @@
 package dev.weft.thread;
 
 import dev.weft.membership.View;
-import dev.weft.model.Ref;
+import dev.weft.thread.Message.Chase;
+import dev.weft.thread.Message.Troubled;
 import dev.weft.thread.Message.Underway;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * save may each stay within their own limit, and still add up to more than a caller is promised.
  *
  * <p>Only the callee knows whether a call is slow because the application makes it so. So a call that is delayed, or that
- * leaves while the cluster is in trouble, is <em>timed</em>: its thread fails 4 s after the call began, unless by then it
- * has returned with its saves, or the callee has said that it is under way. Other calls cost nothing here.
+ * leaves during trouble or just before its first sign, is <em>timed</em>: its thread fails 4 s after the call began,
+ * unless by then it has returned with its saves, or the callee has vouched for it (see {@link Vouchers}). Other calls
+ * cost nothing here.
  */
 final class Deadlines {
     /** Trouble lasts this long after its last sign. */
@@ -23,33 +24,27 @@ final class Deadlines {
 
     private static final long SIGN_NANOS = 500 * Limits.MILLI;
 
-    /** A short call on a cold node is seen running at a few ticks. */
-    private static final int TICKS_UNDERWAY = 5;
+    /** A call that a fault held up from its start is younger than this at the first sign. */
+    private static final long HINDSIGHT_NANOS = 1_500 * Limits.MILLI;
 
-    private record Timed(Strand strand, Strand.Outcall call, long dueNanos) {}
-
-    /** A timed call that this member has been sent. */
-    private static final class Arrival {
-        private final long caller;
-        private final Strand.@Nullable Outcall below;
-        private final Ref ref;
-        private int steps;
-        private int ticksUnderway;
-
-        private Arrival(long caller, Ref ref, Strand.@Nullable Outcall below) {
-            this.ref = ref;
-            this.caller = caller;
-            this.below = below;
-        }
-    }
+    /** {@code call} is null if the object is on this member. */
+    private record Timed(Route route, long callee, Strand.@Nullable Outcall call) {}
 
     private final Site site;
-    private final List<Timed> timed = new ArrayList<>();
-    private final Map<Strand, Arrival> arrivals = new LinkedHashMap<>();
+
+    /** Each thread's latest timed call. One that has led to another is under way. */
+    private final Map<Strand, Timed> timed = new LinkedHashMap<>();
+
+    /** Members whose calls are held up here, and who are told at the next tick. */
+    private final LongOpenHashSet waitingCallers = new LongOpenHashSet();
+
     private long fenceEpoch;
     private long troubleNanos;
     private long faultNanos;
     private boolean troubled;
+
+    /** Whether the calls that left just before this trouble are timed too. */
+    private boolean lookedBack;
 
     Deadlines(Site site) {
         this.site = site;
@@ -58,21 +53,47 @@ final class Deadlines {
     }
 
     /** The call is about to leave. Returns its delay in milliseconds, which is above 0 if it is timed. */
-    int leaving(Strand strand, Strand.Outcall call, Route route) {
-        int delay = route.delayMillis();
-        if ((delay == 0 && !troubled) || route.op.isForShard()) {
+    int leaving(Strand strand, Strand.Outcall call) {
+        int delay = call.route.delayMillis();
+        if (!needsTiming(call.route, delay)) {
             return delay;
         }
         waited(delay * Limits.MILLI);
-        call.timed = true;
-        timed.add(new Timed(strand, call, route.dueNanos()));
+        time(strand, new Timed(call.route, call.target, call));
         return Math.max(1, delay);
+    }
+
+    /** The call is about to run on this member. One that is part of a timed call needs no deadline of its own. */
+    void staying(Strand strand, Route route) {
+        if (needsTiming(route, route.delayMillis()) && site.vouchers.watchOwn(strand, route)) {
+            time(strand, new Timed(route, site.self, null));
+        }
+    }
+
+    private boolean needsTiming(Route route, int delayMillis) {
+        return (delayMillis > 0 || troubled) && !route.op.isForShard();
+    }
+
+    private void time(Strand strand, Timed entry) {
+        Timed earlier = timed.put(strand, entry);
+        if (earlier != null) {
+            earlier.route.timed = false;
+        }
+        entry.route.timed = true;
     }
 
     /** Something has had to wait that long for another member. */
     void waited(long nanos) {
         if (nanos > SIGN_NANOS) {
             noteFault();
+        }
+    }
+
+    /** The strand has waited that long for an owner or a save. Its caller cannot tell that from a slow method. */
+    void holdsUp(Strand strand, long nanos) {
+        waited(nanos);
+        if (nanos > SIGN_NANOS && strand.caller != 0) {
+            waitingCallers.add(strand.caller);
         }
     }
 
@@ -86,17 +107,11 @@ final class Deadlines {
         troubleNanos = site.loop.nanoTime();
     }
 
-    void arrived(Strand strand, long caller, Ref ref) {
-        Arrival outer = arrivals.put(strand, new Arrival(caller, ref, strand.outcall));
-        if (outer != null && outer.below != strand.outcall) {
-            site.send(outer.caller, new Underway(strand.id));
-        }
-    }
-
     void told(long from, Underway message) {
         Strand strand = site.strands.get(message.thread());
-        for (Strand.Outcall call = strand == null ? null : strand.outcall; call != null; call = call.outer) {
-            call.timed &= call.target != from;
+        Timed entry = strand == null ? null : timed.get(strand);
+        if (entry != null && entry.callee == from) {
+            entry.route.timed = false;
         }
     }
 
@@ -111,45 +126,41 @@ final class Deadlines {
             }
         }
         troubled &= now - troubleNanos < AFTERMATH_NANOS;
-        timed.removeIf(entry -> isSettled(entry, now));
-        arrivals.entrySet().removeIf(entry -> isSettled(entry.getKey(), entry.getValue()));
-    }
-
-    private boolean isSettled(Timed entry, long now) {
-        if (entry.call.timed && now - entry.dueNanos > 0) {
-            site.fence.kill(
-                    entry.strand, "a call to " + site.nameOf(entry.call.target) + " was held up for 4 s by a failure");
+        if (troubled && !lookedBack) {
+            site.strands.values().forEach(strand -> chaseIfYoung(strand, now));
         }
-        return !entry.call.timed || entry.strand.death != null;
+        lookedBack = troubled;
+        waitingCallers.forEach((long caller) -> site.send(caller, new Troubled()));
+        waitingCallers.clear();
+        timed.entrySet().removeIf(entry -> isSettled(entry.getKey(), entry.getValue(), now));
     }
 
-    private boolean isSettled(Strand strand, Arrival arrival) {
-        boolean calledOn = strand.outcall != arrival.below;
-        if (strand.death != null || !(strand.head || calledOn)) {
+    private void chaseIfYoung(Strand strand, long now) {
+        Strand.Outcall call = strand.outcall;
+        if (call == null || strand.head || strand.death != null || call.route.timed) {
+            return;
+        }
+        if (now - call.route.sinceNanos < HINDSIGHT_NANOS && needsTiming(call.route, 0)) {
+            time(strand, new Timed(call.route, call.target, call));
+            site.send(call.target, new Chase(strand.id, call.route.ref));
+        }
+    }
+
+    private boolean isSettled(Strand strand, Timed entry, long now) {
+        if (!entry.route.timed || strand.death != null) {
             return true;
         }
-        Cell cell = site.cells.get(arrival.ref);
-        Strand maker = cell == null ? null : cell.maker;
-        if (strand.sinceDepthCheck != arrival.steps
-                || isInApplication(strand)
-                || (maker != null && isInApplication(maker))) {
-            arrival.ticksUnderway++;
+        if (now - entry.route.dueNanos() <= 0) {
+            return false;
         }
-        arrival.steps = strand.sinceDepthCheck;
-        boolean underway = calledOn || strand.awaited != null || arrival.ticksUnderway >= TICKS_UNDERWAY;
-        if (underway) {
-            site.send(arrival.caller, new Underway(strand.id));
+        if (!onlyAwaitsItsTurn(strand, entry)) {
+            site.fence.kill(strand, "a call to " + site.nameOf(entry.callee) + " was held up for 4 s by a failure");
         }
-        return underway;
+        return true;
     }
 
-    /** Whether it computes, sleeps or waits for another object, rather than for the runtime or for its turn. */
-    private static boolean isInApplication(Strand strand) {
-        Thread thread = strand.thread;
-        if (strand.isBlocked() || thread == null) {
-            return !strand.head || strand.awaited != null;
-        }
-        return strand.mounted
-                || (strand.frame != null && strand.filling == null && thread.getState() != Thread.State.RUNNABLE);
+    private boolean onlyAwaitsItsTurn(Strand strand, Timed entry) {
+        boolean answered = entry.call != null && entry.call.reply != null;
+        return answered && site.membership.leased() && !strand.deps.any(site.ledger.unsaved);
     }
 }

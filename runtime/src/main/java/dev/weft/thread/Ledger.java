@@ -306,12 +306,16 @@ final class Ledger {
     }
 
     private boolean isOver(Vigil vigil, int shard, long now) {
-        if (vigil.strand.vigil == vigil && now - vigil.sinceNanos > Limits.PATIENCE_NANOS) {
+        if (vigil.strand.vigil != vigil || vigil.strand.death != null) {
+            return true;
+        }
+        site.deadlines.holdsUp(vigil.strand, now - vigil.sinceNanos);
+        if (now - vigil.sinceNanos > Limits.PATIENCE_NANOS) {
             long primary = site.view().shards().primary(shard);
             String where = primary == 0 ? "shard " + shard : site.nameOf(primary);
             site.fence.kill(vigil.strand, "a write on " + where + " that it depends on is not saved after 4 s");
         }
-        return vigil.strand.vigil != vigil || vigil.strand.death != null;
+        return vigil.strand.death != null;
     }
 
     /** Of two pairs for one shard and term, the higher stands for both. */

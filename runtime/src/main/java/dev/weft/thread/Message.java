@@ -39,6 +39,8 @@ sealed interface Message extends Writable {
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 17 -> new Underway(ThreadId.read(in));
+            case 30 -> new Chase(ThreadId.read(in), Ref.read(in));
+            case 31 -> new Troubled();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -77,6 +79,23 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             thread.write(out.u8(17));
+        }
+    }
+
+    /** To a callee: the thread's call is timed from now on. */
+    record Chase(ThreadId thread, Ref ref) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(30));
+            ref.write(out);
+        }
+    }
+
+    /** To a caller: calls wait here for an owner or a save, so time them. */
+    record Troubled() implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(31);
         }
     }
 

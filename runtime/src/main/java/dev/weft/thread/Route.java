@@ -21,6 +21,9 @@ final class Route {
     @Nullable
     Cell cell;
 
+    /** See {@link Deadlines}. The strand's own thread clears it without the lock. */
+    boolean timed;
+
     private long hint;
     private boolean delayed;
     final long sinceNanos;
@@ -49,6 +52,26 @@ final class Route {
         delayed |= site.loop.nanoTime() - sinceNanos > Limits.TICK_NANOS;
     }
 
+    /** As {@link #find}, on the member that the operation starts from. */
+    boolean setOut() {
+        boolean found = find();
+        if (isHere()) {
+            site.deadlines.staying(strand, this);
+        }
+        return found;
+    }
+
+    /** For an operation that has a deadline, the wait for its saves counts too. */
+    void awaitSavesIfTimed() {
+        if (timed) {
+            try {
+                strand.resume();
+            } finally {
+                timed = false;
+            }
+        }
+    }
+
     /** A step: done once there is an owner. Fails the thread if there is none for too long. */
     boolean find() {
         owner = locate();
@@ -58,6 +81,7 @@ final class Route {
         }
         if (owner == 0) {
             delayed = true;
+            site.deadlines.holdsUp(strand, delayNanos());
             site.stall(strand);
         }
         return owner != 0;

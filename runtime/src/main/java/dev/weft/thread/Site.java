@@ -11,6 +11,7 @@ import dev.weft.replication.Shards;
 import dev.weft.thread.Message.AskBusy;
 import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Chase;
 import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Join;
@@ -24,6 +25,7 @@ import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
 import dev.weft.thread.Message.TellSaved;
+import dev.weft.thread.Message.Troubled;
 import dev.weft.thread.Message.Underway;
 import dev.weft.thread.Message.Unjoin;
 import java.util.HashMap;
@@ -64,6 +66,7 @@ final class Site {
     final Loans loans;
     final Ledger ledger;
     final Deadlines deadlines;
+    final Vouchers vouchers;
 
     private final @Nullable Shards shards;
     private Set<Strand> stalled = new LinkedHashSet<>();
@@ -86,6 +89,7 @@ final class Site {
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
         this.deadlines = new Deadlines(this);
+        this.vouchers = new Vouchers(this);
         causality.viewChanged(view());
         loop.schedule(Limits.TICK_NANOS, this::tick);
         fence.viewChanged(view());
@@ -155,6 +159,8 @@ final class Site {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
             case Underway underway -> deadlines.told(from, underway);
+            case Chase chase -> vouchers.chased(from, chase);
+            case Troubled _ -> deadlines.noteFault();
             case Overloaded _ -> origin.holdBack();
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
@@ -220,8 +226,9 @@ final class Site {
         }
         setLapsed(!membership.leased());
         calls.tick();
-        deadlines.tick();
         ledger.tick();
+        deadlines.tick();
+        vouchers.tick();
         loans.retry();
         origin.tick();
         wakeStalled();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Strand implements Loop.Gate {
     /** A call to another member that has not returned. As a step, it is done once the head is back here. */
     final class Outcall implements BooleanSupplier {
+        final Route route;
         final long target;
         final @Nullable Outcall outer;
 
@@ -35,15 +36,13 @@ final class Strand implements Loop.Gate {
         @Nullable
         Reply reply;
 
-        /** See {@link Deadlines}. The strand's own thread clears it without the lock. */
-        boolean timed;
-
         /** The thread has taken the reply, alive. */
         boolean answered;
 
-        Outcall(long target, int footprintBefore, boolean enters) {
-            this.enters = enters;
-            this.target = target;
+        Outcall(Route route, int footprintBefore) {
+            this.route = route;
+            this.enters = route.op == Op.ENTER;
+            this.target = route.owner;
             this.outer = outcall;
             this.footprint = Strand.this.footprint.size();
             this.footprintBefore = footprintBefore;

@@ -8,9 +8,14 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Chase;
 import dev.weft.thread.Message.Return;
+import dev.weft.thread.Message.Troubled;
 import dev.weft.thread.Message.Underway;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -91,6 +96,102 @@ class HeldUpTest {
                     .hasMessageContaining("held up");
             node.hear(new Return(underway.thread(), LoneNode.NO_BAGGAGE, Reply.done(new byte[] {7})));
             assertThat(ended(underway).value()).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
+    void aCallThatLeftJustBeforeTheTroubleIsTimedToo() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Threads.Outcome old = node.call();
+            node.awaitTicks(20);
+            Threads.Outcome young = node.call();
+            node.awaitTicks(2);
+            node.hear(new Troubled());
+
+            assertThat(node.next(Chase.class)).isEqualTo(new Chase(young.thread(), LoneNode.COUNTER));
+            assertThat(ended(young).thrown()).hasMessageContaining("held up");
+            assertThat(old.isDone()).isFalse();
+        }
+    }
+
+    @Test
+    void aCalleeWarnsOfACallThatWaitsForASaveAndVouchesForAChasedOneThatRuns() throws Exception {
+        try (LoneNode node = new LoneNode(33)) {
+            writeUnsaved(node);
+            node.next(Troubled.class);
+            node.holdSaves(false);
+            node.next(Return.class);
+
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> result.join();
+            node.hearCall(VISITOR, 0);
+            node.hear(new Chase(VISITOR, LoneNode.COUNTER));
+            assertThat(node.next(Underway.class)).isEqualTo(new Underway(VISITOR));
+            result.complete((byte) 0);
+        }
+    }
+
+    @Test
+    void inTroubleACallWithinTheNodeIsTimedButMayRunForAsLongAsItLikes() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            node.hear(new Troubled());
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> result.join();
+            Threads.Outcome slow = node.call();
+            node.awaitTicks(1);
+
+            node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = true);
+            assertThat(ended(node.call()).thrown()).hasMessageContaining("held up");
+            node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = false);
+            result.complete((byte) 7);
+            assertThat(ended(slow).value()).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
+    void aCalleeVouchesForACallThatWaitsForAnothersBusyConstructor() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> begun = new CompletableFuture<>();
+            AtomicBoolean over = new AtomicBoolean();
+            node.constructor = () -> {
+                begun.complete(true);
+                while (!over.get()) {
+                    node.threads.poll();
+                }
+                return new Counter();
+            };
+            try {
+                node.call();
+                begun.join();
+                node.hearCall(VISITOR, 1);
+                assertThat(node.next(Underway.class)).isEqualTo(new Underway(VISITOR));
+            } finally {
+                over.set(true);
+            }
+        }
+    }
+
+    @Test
+    void aWarmCalleeVouchesForAQueuedCallUnlessAFaultHasDelayedIt() {
+        assertThat(vouchesWhileQueued(200, 1)).isTrue();
+        assertThat(vouchesWhileQueued(200, 1_000)).isFalse();
+        assertThat(vouchesWhileQueued(0, 1)).isFalse();
+    }
+
+    /** The test's own thread passes for one that is ready to run and not mounted. */
+    private static boolean vouchesWhileQueued(int ticksSinceJoin, int delayMillis) {
+        try (LoneNode node = new LoneNode()) {
+            node.underLock(site -> {
+                IntStream.range(0, ticksSinceJoin).forEach(_ -> site.vouchers.tick());
+                Strand strand = new Strand(site, VISITOR, new Footprint(1));
+                strand.head = true;
+                strand.thread = Thread.currentThread();
+                site.vouchers.arrived(strand, PEER, LoneNode.callFrom(VISITOR, delayMillis));
+                IntStream.range(0, 35).forEach(_ -> site.vouchers.tick());
+            });
+            return node.hasSent(Underway.class);
         }
     }
 

@@ -24,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ final class LoneNode implements AutoCloseable {
     /** What each call runs in the counter. Its result is the call's. */
     volatile Function<Frame, Byte> method = frame -> ((Counter) frame.body()).value;
 
+    volatile Supplier<Counter> constructor = Counter::new;
     volatile boolean restoreFails;
 
     /** The epochs that the node has reported to the barrier. */
@@ -150,7 +153,7 @@ final class LoneNode implements AutoCloseable {
 
     private Application application() {
         return fake(Application.class, (name, arguments) -> switch (name) {
-            case "construct" -> new Counter();
+            case "construct" -> constructor.get();
             case "load" -> put(new Counter(), arguments[1]);
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
@@ -190,6 +193,12 @@ final class LoneNode implements AutoCloseable {
     byte written() {
         try (var _ = loop.lock()) {
             return Objects.requireNonNull(stored)[0];
+        }
+    }
+
+    void underLock(Consumer<Site> action) {
+        try (var _ = loop.lock()) {
+            action.accept(site);
         }
     }
 
@@ -261,7 +270,11 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        hear(new Message.Call(thread, 1, delayMillis, new Footprint(1), NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY));
+        hear(callFrom(thread, delayMillis));
+    }
+
+    static Message.Call callFrom(ThreadId thread, int delayMillis) {
+        return new Message.Call(thread, 1, delayMillis, new Footprint(1), NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY);
     }
 
     void hear(Message message) {

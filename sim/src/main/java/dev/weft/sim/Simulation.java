@@ -7,6 +7,7 @@ import dev.weft.sim.check.InterruptsArePrompt;
 import dev.weft.sim.check.InterruptsRaisedOnce;
 import dev.weft.sim.check.MutualExclusion;
 import dev.weft.sim.check.NoWaitIsLost;
+import dev.weft.sim.check.ProbesEndInTime;
 import dev.weft.sim.check.ReentryNeverBlocks;
 import dev.weft.sim.check.SavedWritesSurvive;
 import dev.weft.sim.check.SurvivorsHaveTheirCauses;
@@ -65,6 +66,7 @@ final class Simulation {
                         new NoWaitIsLost(timeline, weather),
                         new TokensRise(timeline),
                         new FailuresAreReportedInTime(timeline, weather),
+                        new ProbesEndInTime(timeline, weather),
                         new CalmHarmsNobody(cluster, weather),
                         causality)
                 .forEach(workload::observe);

@@ -1,6 +1,5 @@
 package dev.weft.sim.check;
 
-import dev.weft.sim.fault.Fault;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Place;
@@ -17,7 +16,7 @@ import java.util.Objects;
  * keeps running. The time counts again from each further fault.
  */
 public final class FailuresAreReportedInTime implements Observer {
-    private static final long LIMIT_NANOS = 5 * Timeline.SECOND;
+    static final long LIMIT_NANOS = 5 * Timeline.SECOND;
 
     private final Timeline timeline;
     private final Weather weather;
@@ -59,10 +58,7 @@ public final class FailuresAreReportedInTime implements Observer {
         long due = weather.storms().getLast().start + LIMIT_NANOS;
         if (due > now) {
             timeline.after(due - now, () -> check(plan, lost, storm));
-        } else if (weather.storms().stream()
-                .noneMatch(other -> other.fault == Fault.PAUSE
-                        && other.hosts.contains(origin.host)
-                        && other.lastsUntil(now - LIMIT_NANOS))) {
+        } else if (!weather.froze(origin.host, now - LIMIT_NANOS)) {
             timeline.fail("P6", plan + " has no error 5 s after " + storm.fault + " of " + lost.host());
         }
     }

@@ -10,6 +10,8 @@ public enum Fault {
     /** A member leaves cleanly, as on SIGTERM, with threads inside it. */
     STOP(3),
     PAUSE(10),
+    /** A process is paused again and again, mostly for less than a lease, and runs only briefly in between. */
+    BLIPS(6),
     /** A machine loses power. */
     MACHINE(5),
     /** Every machine does. */

@@ -60,7 +60,7 @@ public final class Faults {
         backUpDisks();
         for (int left = timeline.random.nextInt(3, 7); left > 0; left--) {
             Fault fault = Fault.draw(timeline);
-            long nanos = duration();
+            long nanos = fault == Fault.BLIPS ? 2 * duration() : duration();
             plan(fault, at, nanos, () -> choose(fault, nanos));
             at += timeline.between(0, timeline.any(List.of(20L, 500L, 3_500L, 3_500L, 9_000L)) * Timeline.MILLI);
         }
@@ -136,6 +136,7 @@ public final class Faults {
         return switch (fault) {
             case KILL -> new Strike(List.of(host), controller, () -> kill(List.of(host), () -> {}));
             case PAUSE -> new Strike(List.of(host), controller || nanos < MILD_PAUSE_NANOS, () -> pause(host));
+            case BLIPS -> new Strike(List.of(host), controller, () -> blip(host));
             case MACHINE -> powerCut(List.of(host.machine));
             case POWER_CUT -> powerCut(cluster.machines);
             case ISOLATE -> cut(List.of(host), (from, to) -> from != to && (from == host || to == host));
@@ -230,6 +231,10 @@ public final class Faults {
         }
         process.pause();
         return process::resume;
+    }
+
+    private Runnable blip(Host host) {
+        return new Blips(timeline, () -> pause(host)).start();
     }
 
     private Runnable reset(Host host) {

@@ -74,6 +74,13 @@ public final class Weather {
         return storms.stream().anyMatch(storm -> storm.lastsUntil(since - SETTLE_NANOS) && storm.hosts.contains(host));
     }
 
+    /** Whether the host has been paused at any time since then. */
+    public boolean froze(Host host, long since) {
+        return storms.stream()
+                .filter(storm -> storm.fault == Fault.PAUSE || storm.fault == Fault.BLIPS)
+                .anyMatch(storm -> storm.lastsUntil(since) && storm.hosts.contains(host));
+    }
+
     /** Returns what marks its end. A mild fault may fail no thread, unless another is still being felt. */
     Runnable begin(Fault fault, List<? extends Host> hosts, boolean mild) {
         Storm storm = new Storm(fault, hosts, timeline.now());

@@ -19,6 +19,11 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void probing(Plan plan) {
+        all.forEach(observer -> observer.probing(plan));
+    }
+
+    @Override
     public void calling(Step step, Place place) {
         timeline.trace(() -> step + " is called");
         all.forEach(observer -> observer.calling(step, place));

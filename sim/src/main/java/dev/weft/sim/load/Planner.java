@@ -103,7 +103,7 @@ final class Planner {
         }
     }
 
-    private void mark(Step at) {
+    void mark(Step at) {
         int object = timeline.random.nextInt(SHIPMENTS - 2, FIRST_GATE);
         if (at.holdOn(object) == null) {
             at.add(Kind.VISIT, object).add(Kind.MARK, object);

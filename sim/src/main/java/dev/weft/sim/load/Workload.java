@@ -82,6 +82,9 @@ public final class Workload {
         for (int i = timeline.random.nextInt(4, 16); i > 0; i--) {
             later(timeline.between(0, nanos), () -> newPlan(0.85));
         }
+        for (int i = 0; i < 3; i++) {
+            later(timeline.between(0, 2 * nanos), this::probe);
+        }
         if (timeline.chance(0.3)) {
             int gate = planner.anyGate();
             for (int i = 0; i < 3; i++) {
@@ -149,6 +152,7 @@ public final class Workload {
         if (flowing) {
             live();
             newPlan(0.5);
+            probe();
             timeline.after(timeline.between(0, 500 * Timeline.MILLI), this::flow);
         }
     }
@@ -178,6 +182,16 @@ public final class Workload {
         }
     }
 
+    /** On an ordinary thread, since {@code Weft.start} may wait before there is a call to time. */
+    private void probe() {
+        Plan plan = blank(true);
+        planner.mark(plan.root);
+        launch(plan);
+        if (plan.origin != null) {
+            observers.probing(plan);
+        }
+    }
+
     /** Offers the taker a permit until it is over. */
     private void give(int gate, Plan taker) {
         if (live().contains(taker)) {
@@ -197,7 +211,11 @@ public final class Workload {
     }
 
     private Plan blank() {
-        Plan plan = new Plan(plans.size(), timeline.chance(0.25));
+        return blank(timeline.chance(0.25));
+    }
+
+    private Plan blank(boolean ordinary) {
+        Plan plan = new Plan(plans.size(), ordinary);
         plans.add(plan);
         return plan;
     }

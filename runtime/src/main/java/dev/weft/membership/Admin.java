@@ -62,7 +62,7 @@ public final class Admin implements AutoCloseable {
         }
     }
 
-    public View view(Duration limit) {
+    public ClusterView view(Duration limit) {
         return ClusterView.read(new In(ask(new Ask(Verb.VIEW, "", ""), limit)));
     }
 

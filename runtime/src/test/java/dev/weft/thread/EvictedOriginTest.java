@@ -57,7 +57,9 @@ class EvictedOriginTest {
             assertThat(List.of(before, after)).noneMatch(Outcome::isDone);
 
             node.endBarrier();
-            assertThat(List.of(ended(before), ended(after))).extracting(Outcome::value).containsOnly(true);
+            assertThat(List.of(ended(before), ended(after)))
+                    .extracting(Outcome::value)
+                    .containsOnly(true);
         }
     }
 

@@ -35,6 +35,18 @@ class FaultsUnderLoadTest {
 
     @Test
     @Tag("long")
+    void lostRecordsThatOtherWritesFollowed() throws InterruptedException {
+        UnderLoad.survives("lost-tail", 4, "--victims node");
+    }
+
+    @Test
+    @Tag("long")
+    void repeatedShortPauses() throws InterruptedException {
+        UnderLoad.survives("blips", 5, "");
+    }
+
+    @Test
+    @Tag("long")
     void pausesOfUpToAMinute() throws InterruptedException {
         UnderLoad.survives("long-pause", 4, "");
     }

@@ -14,6 +14,8 @@ public enum FaultKind {
     PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
     /** 8 to 60 s. */
     LONG_PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** Three to seven pauses of 0.3 to 2.7 s, with 5 to 400 ms between them. */
+    BLIPS(Needs.NOTHING, Scope.ANY_PROCESS),
     /** A controller's machine goes, with its nodes. With root, it falls silent and loses what was not synced. */
     MACHINE(Needs.NOTHING, Scope.MACHINE),
     /** Two controllers are killed or paused, and come back. */
@@ -29,6 +31,11 @@ public enum FaultKind {
      * before the pause, and another comes back late. It is injected only when it is named.
      */
     LAG_THEN_OLD_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
+    /**
+     * A node's two backups pause, and all three are killed. The node comes back on an empty disk, so its last records
+     * are lost, though threads have gone on from them to write elsewhere.
+     */
+    LOST_TAIL(Needs.NOTHING, Scope.DISK_CONTENTS),
     /** One process is cut off from all others. */
     ISOLATE(Needs.ROOT, Scope.ANY_PROCESS),
     /** All that one process sends, or all that is sent to it, is lost. */
@@ -76,8 +83,12 @@ public enum FaultKind {
         return this != LAG_THEN_OLD_DISK;
     }
 
+    boolean hitsSeveralNodes() {
+        return this == LAG_THEN_OLD_DISK || this == LOST_TAIL;
+    }
+
     boolean suits(Victim victim) {
-        if (this == LAG_THEN_OLD_DISK) {
+        if (hitsSeveralNodes()) {
             return victim == Victim.NODE;
         }
         return switch (scope) {

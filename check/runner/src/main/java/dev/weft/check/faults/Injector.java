@@ -48,6 +48,7 @@ final class Injector {
             case SHORT_PAUSE -> whilePaused(() -> sleep(100, 2_500));
             case PAUSE -> whilePaused(() -> sleep(2_500, 8_000));
             case LONG_PAUSE -> whilePaused(() -> sleep(8_000, 60_000));
+            case BLIPS -> blip();
             case MACHINE, POWER_CUT -> logged(Effect.POWERED_OFF, this::cutPower);
             case MAJORITY -> {
                 if (random.nextBoolean()) {
@@ -61,6 +62,7 @@ final class Injector {
             case EMPTY_DISK -> whileDead(Effect.DISK_CHANGED, () -> Surgery.empty(stage.dataDir(first)));
             case OLD_DISK -> restoreOldDisk(stage.dataDir(first));
             case LAG_THEN_OLD_DISK -> logged(Effect.DISK_CHANGED, this::lagThenRestoreOldDisk);
+            case LOST_TAIL -> logged(Effect.DISK_CHANGED, this::loseTail);
             case ISOLATE, SPLIT -> logged(Effect.CUT_OFF, () -> cut(targets, stage.allBut(targets), true, 100));
             case ONE_WAY -> {
                 boolean mute = random.nextBoolean();
@@ -95,6 +97,13 @@ final class Injector {
             action.run();
             stage.signal("CONT", targets);
         });
+    }
+
+    private void blip() throws IOException, InterruptedException, ExecutionException {
+        for (int times = random.nextInt(3, 8); times > 0; times--) {
+            whilePaused(() -> Thread.sleep(random.nextInt(300, 2_700)));
+            sleep(5, 400);
+        }
     }
 
     /** A machine without power closes no connections, so its peers hear only silence. */
@@ -139,6 +148,15 @@ final class Injector {
         Folders.delete(copy);
         stage.start(targets.subList(0, targets.size() - 1));
         sleep(5_000, 7_000);
+        stage.start(targets);
+    }
+
+    /** The backups come first among the targets. What was sent to them dies in their sockets. */
+    private void loseTail() throws IOException, InterruptedException, ExecutionException {
+        stage.signal("STOP", targets.subList(0, targets.size() - 1));
+        sleep(100, 500);
+        stage.kill(targets);
+        Surgery.empty(stage.dataDir(targets.getLast()));
         stage.start(targets);
     }
 

@@ -135,6 +135,7 @@ public final class Nemesis {
                 Collections.shuffle(nodes, random);
                 yield nodes;
             }
+            case LOST_TAIL -> with(watch.backupsOf(victim), victim);
             case LINK -> List.of(victim, any(stage.named(Role.NODE), with(busy, victim)));
             default -> List.of(victim);
         };
@@ -187,7 +188,7 @@ public final class Nemesis {
     }
 
     private static boolean isNarrow(Card card) {
-        return card.kind != FaultKind.LAG_THEN_OLD_DISK
+        return !card.kind.hitsSeveralNodes()
                 && card.kind.scope != FaultKind.Scope.MACHINE
                 && card.kind.scope != FaultKind.Scope.CLUSTER;
     }

@@ -61,7 +61,9 @@ public record Stage(LocalCluster cluster, Clients clients, Optional<Lab> lab) {
                             ? clients.process(process).pid()
                             : cluster.process(process).pid());
         }
-        Shell.run(command.toArray());
+        if (!processes.isEmpty()) {
+            Shell.run(command.toArray());
+        }
     }
 
     void kill(List<String> processes) throws InterruptedException {

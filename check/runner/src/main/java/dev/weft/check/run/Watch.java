@@ -9,13 +9,21 @@ import dev.weft.membership.Admin;
 import dev.weft.membership.AdminException;
 import dev.weft.membership.ClusterStatus;
 import dev.weft.membership.Departure;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Follows the cluster's status as an operator could: records the evictions of nodes, and knows who leads. */
+/** Follows the cluster's status as an operator could: records the evictions of nodes, and knows who leads and who has which copies. */
 public final class Watch implements AutoCloseable {
     private static final Duration GAP = Duration.ofMillis(250);
     private static final Duration LIMIT = Duration.ofSeconds(1);
@@ -27,6 +35,7 @@ public final class Watch implements AutoCloseable {
     private final Set<Long> departed = new HashSet<>();
     private final Thread thread;
     private volatile int leader;
+    private volatile Layout shards = Layout.EMPTY;
     private volatile boolean closed;
 
     public Watch(ClusterConfig config, Workload workload) throws IOException {
@@ -42,10 +51,29 @@ public final class Watch implements AutoCloseable {
         return "controller-" + (leader + 1);
     }
 
+    /** The other copies of most of the shards that the node was last seen to lead. */
+    public List<String> backupsOf(String node) {
+        Layout layout = shards;
+        IntFunction<String> name = id -> layout.nodes().get(id).name();
+        Map<List<String>, Long> counts = IntStream.range(0, layout.count())
+                .mapToObj(layout::entry)
+                .filter(entry -> entry.primary() != Node.NONE
+                        && name.apply(entry.primary()).equals(node))
+                .map(entry -> entry.voters()
+                        .intStream()
+                        .filter(id -> id != entry.primary())
+                        .mapToObj(name)
+                        .sorted()
+                        .toList())
+                .collect(Collectors.groupingBy(backups -> backups, Collectors.counting()));
+        return counts.keySet().stream().max(Comparator.comparing(counts::get)).orElse(List.of());
+    }
+
     private void follow() {
         while (!closed) {
             try {
                 note(admin.status(LIMIT));
+                shards = admin.view(LIMIT).shards();
             } catch (AdminException e) {
                 // No controller answers during some faults. Evictions are still listed when one does.
             }

@@ -1,21 +1,13 @@
 package dev.weft.thread;
 
-import dev.weft.loop.Attention;
-import dev.weft.loop.Loop;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,57 +24,26 @@ import org.slf4j.LoggerFactory;
  *                   the epoch is stable and no member reports the thread stuck. {@link Rollbacks} clears up after it.
  * </pre>
  *
- * <p>A member reports an epoch only when each of its listed threads has stopped here, and on every unevicted member that
- * it told. A death that no view shows waits for the next barrier. Otherwise calls that fail because a shard is not served
- * would keep starting the very barrier afresh that the shard waits for.
+ * <p>This class makes the first two changes, and {@link DeadWatch} the others.
  */
 final class Fence {
     private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
-    private static final long CHECK_NANOS = 2 * Limits.MILLI;
-    private static final long WAITING_CHECK_NANOS = 50 * Limits.MILLI;
-
-    /** A check polls the threads that still unwind. The pause after it grows with them, or they would get no time to. */
-    private static final long PAUSE_NANOS_PER_DEAD = 4_000;
-
-    /** Cold code on a busy core is slower than that, so the pause is also this many times as long as the last check. */
-    private static final int PAUSE_PER_CHECK = 12;
-
-    /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
-    private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
-
-    private static final long LONGEST_STUCK_NANOS = 3_000 * Limits.MILLI;
-    private static final int LOGGED_THREADS = 5;
 
     /** Longer than a message of a condemned thread can be in flight between two members that both stay. */
     private static final long REMEMBER_NANOS = 60_000 * Limits.MILLI;
 
     private final Site site;
 
-    /** The dead that are not yet fenced are in one of these. Only a message or a view can move on those that rest. */
-    private final Set<Strand> watched = new LinkedHashSet<>();
-
-    private final Set<Strand> resting = new LinkedHashSet<>();
-
-    /** Those that rest and keep this member from reporting. */
-    private final Set<Strand> unaccounted = new HashSet<>();
-
+    private final DeadWatch dead;
     private final Casualties casualties;
     private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
-    private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
-    private final Set<ThreadId> stuckThreads = new HashSet<>();
-    private List<View.Stuck> stuckInView = List.of();
     private long fenceEpoch = -1;
     private long stableEpoch;
-    private long reportedEpoch = -1;
-    private List<View.Stuck> reportedStuck = List.of();
-    private Loop.@Nullable Timer timer;
-    private boolean checkIsNear;
-    private long lastCheckNanos;
-    private boolean attention;
 
     Fence(Site site) {
         this.site = site;
         casualties = new Casualties(site);
+        dead = new DeadWatch(site, casualties);
     }
 
     /** Gives up on the thread for a reason that no view shows yet. */
@@ -94,14 +55,7 @@ final class Fence {
     void killBeforeFailover(Strand strand, String reason) {
         Death death = die(strand, reason, false);
         death.holdsUpBarrier = true;
-        request(strand, death);
-    }
-
-    private void request(Strand strand, Death death) {
-        if (death.epoch == 0 && !death.requested && site.expelled() == null) {
-            death.requested = true;
-            site.membership.condemn(strand.id, death.reason);
-        }
+        dead.request(strand, death);
     }
 
     private Death die(Strand strand, String reason, boolean listed) {
@@ -114,13 +68,12 @@ final class Fence {
             death.after = site.view().fenceEpoch();
             site.interrupts.arrived(strand);
             strand.wake();
-            kick(strand, death);
-            setAttention(true);
+            dead.alert(strand, death);
         }
         if (listed && death.epoch == 0) {
             death.epoch = site.view().fenceEpoch();
         }
-        watch(strand);
+        dead.watch(strand);
         return death;
     }
 
@@ -138,14 +91,6 @@ final class Fence {
                 death.unconfirmed.add(other);
                 site.send(other, new Dead(strand.id, listed, death.reason));
             }
-        }
-    }
-
-    /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
-    private static void kick(Strand strand, Death death) {
-        if (strand.thread != null && !strand.isBlocked() && (strand.isStarted() || strand.isInside())) {
-            death.kicked = true;
-            strand.raise();
         }
     }
 
@@ -173,7 +118,7 @@ final class Fence {
                 death.stuckAt.add(from);
             }
             if (death.unconfirmed.isEmpty()) {
-                watch(strand);
+                dead.watch(strand);
             }
         }
     }
@@ -197,26 +142,7 @@ final class Fence {
         fenceEpoch = view.fenceEpoch();
         stableEpoch = view.stableEpoch();
         casualties.viewChanged(view, fenced);
-        if (!view.stuck().equals(stuckInView)) {
-            moved = true;
-            stuckInView = view.stuck();
-            stuckMonitors.clear();
-            stuckThreads.clear();
-            for (View.Stuck stuck : stuckInView) {
-                stuckMonitors.addAll(stuck.monitors());
-                stuckThreads.add(stuck.thread());
-            }
-        }
-        if (moved) {
-            watched.addAll(resting);
-            resting.clear();
-            unaccounted.clear();
-            if (pauseNanos() < CHECK_NANOS) {
-                check();
-            } else {
-                checkSoon();
-            }
-        }
+        dead.viewChanged(view, moved);
     }
 
     /** The view shows that a member that the thread needs is gone. */
@@ -248,7 +174,7 @@ final class Fence {
     }
 
     boolean isStuckIn(Ref ref) {
-        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.runtime.monitorNames.of(ref));
+        return dead.isStuckIn(ref);
     }
 
     /** The member's locks may have moved already, so its threads get no grace inside them. */
@@ -259,160 +185,11 @@ final class Fence {
     }
 
     void checkSoon() {
-        if (!checkIsNear) {
-            scheduleCheck(CHECK_NANOS);
-        }
+        dead.checkSoon();
     }
 
-    private void scheduleCheck(long nanos) {
-        if (timer != null) {
-            timer.cancel();
-        }
-        checkIsNear = nanos == CHECK_NANOS;
-        timer = site.loop.schedule(Math.max(nanos, pauseNanos()), () -> {
-            checkIsNear = false;
-            check();
-        });
-    }
-
-    private long pauseNanos() {
-        long measured = watched.isEmpty() ? 0 : lastCheckNanos * PAUSE_PER_CHECK;
-        return Math.min(Math.max(watched.size() * PAUSE_NANOS_PER_DEAD, measured), Limits.TICK_NANOS);
-    }
-
-    /** What one check has found among the watched threads. */
-    private static final class Findings {
-        private final List<View.Stuck> stuck = new ArrayList<>();
-        private boolean allAccounted = true;
-        private boolean anyRuns;
-        private boolean anyUnwinds;
-    }
-
-    private void check() {
-        long now = site.loop.nanoTime();
-        int dead = watched.size() + resting.size();
-        long stuckNanos = Math.min(Limits.STUCK_NANOS + dead * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
-        Findings found = new Findings();
-        for (Strand strand : List.copyOf(watched)) {
-            // One that is blocked in the runtime only waits for its turn. It is listed just so that the barrier can
-            // end.
-            review(strand, now, strand.isBlocked() ? LONGEST_STUCK_NANOS : stuckNanos, found);
-        }
-        site.rollbacks.wipeStains();
-        setAttention(found.anyRuns);
-        lastCheckNanos = site.loop.nanoTime() - now;
-        if (found.allAccounted && unaccounted.isEmpty() && casualties.areAllFound() && site.expelled() == null) {
-            report(site.view().fenceEpoch(), found.stuck);
-        }
-        if (!watched.isEmpty() && !checkIsNear) {
-            scheduleCheck(found.anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
-        }
-    }
-
-    private void review(Strand strand, long now, long stuckNanos, Findings found) {
-        Death death = Objects.requireNonNull(strand.death);
-        View view = site.view();
-        boolean inside = strand.isInside();
-        boolean overdue = now - death.atNanos > stuckNanos;
-        boolean graceOver = now - death.atNanos > Limits.GRACE_NANOS;
-        boolean runs = inside || (strand.life != null && strand.life.runsOn());
-        if (strand.life != null && (!runs || graceOver)) {
-            site.origin.failed(strand);
-        }
-        if (runs && graceOver) {
-            kick(strand, death);
-        }
-        found.anyRuns |= runs;
-        found.anyUnwinds |= inside && !overdue;
-        if (!inside) {
-            stopped(strand, death);
-        } else if (overdue) {
-            for (; death.toldStuck < death.askers.size(); death.toldStuck++) {
-                site.send(death.askers.getLong(death.toldStuck), new Stopped(strand.id, true));
-            }
-        }
-        if (death.prunedAt != view.epoch()) {
-            death.prunedAt = view.epoch();
-            death.unconfirmed.removeIf((long member) -> site.isGone(member));
-            death.stuckAt.removeIf((long member) -> site.isGone(member));
-        }
-        if (view.stableEpoch() >= death.after) {
-            request(strand, death);
-        }
-        boolean counts = death.epoch != 0 || death.holdsUpBarrier || site.expelled() != null;
-        boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
-        found.allAccounted &= accounted || !counts;
-        if (inside || !death.stuckAt.isEmpty()) {
-            if (accounted) {
-                found.stuck.add(new View.Stuck(strand.id, death.monitors));
-            }
-        } else if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
-            site.strands.remove(strand.id, strand);
-            site.rollbacks.fenced(strand);
-            if (!runs) {
-                watched.remove(strand);
-            }
-        } else if (!runs) {
-            watched.remove(strand);
-            resting.add(strand);
-            if (counts && !accounted) {
-                unaccounted.add(strand);
-            }
-        }
-    }
-
-    private void watch(Strand strand) {
-        if (resting.remove(strand)) {
-            unaccounted.remove(strand);
-        }
-        watched.add(strand);
-        checkSoon();
-    }
-
-    private boolean isFenced(Strand strand, Death death, View view) {
-        return view.stableEpoch() >= death.epoch && !stuckThreads.contains(strand.id);
-    }
-
-    private void report(long epoch, List<View.Stuck> stuck) {
-        if (epoch != reportedEpoch || !stuck.equals(reportedStuck)) {
-            if (!new HashSet<>(reportedStuck).containsAll(stuck)) {
-                LOG.warn(
-                        "{} dead threads are stuck in library code, and keep their locks until they are out, such as {}",
-                        stuck.size(),
-                        stuck.stream()
-                                .limit(LOGGED_THREADS)
-                                .map(View.Stuck::thread)
-                                .toList());
-            }
-            reportedEpoch = epoch;
-            reportedStuck = stuck;
-            reportLoans();
-        }
-    }
-
-    /** Repeats the last report, with the loans that are unclaimed now. Those grow only with a new fence. */
+    /** Repeats the last report to the barrier, with the loans that are unclaimed now. */
     void reportLoans() {
-        List<Long> shards = site.loans.unclaimed();
-        List<View.Stuck> all = new ArrayList<>(reportedStuck);
-        if (!shards.isEmpty()) {
-            all.add(View.Stuck.loans(site.self, shards));
-        }
-        site.membership.report(reportedEpoch, all);
-    }
-
-    private void stopped(Strand strand, Death death) {
-        death.askers.forEach((long asker) -> site.send(asker, new Stopped(strand.id, false)));
-        death.askers.clear();
-        death.toldStuck = 0;
-        site.rollbacks.stopped(strand);
-    }
-
-    private void setAttention(boolean wanted) {
-        if (wanted && !attention) {
-            Attention.raise();
-        } else if (attention && !wanted) {
-            Attention.lower();
-        }
-        attention = wanted;
+        dead.repeatReport();
     }
 }

@@ -1,24 +1,19 @@
 package dev.weft.membership;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.FromController.Answer;
-import dev.weft.membership.FromController.Changes;
 import dev.weft.membership.FromController.Evicted;
-import dev.weft.membership.FromController.Grant;
 import dev.weft.membership.FromController.Probe;
 import dev.weft.membership.FromController.Refuse;
 import dev.weft.membership.FromController.Wait;
 import dev.weft.membership.FromController.Welcome;
-import dev.weft.membership.FromController.Whole;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.net.Network;
-import dev.weft.wire.In;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MembershipClient implements Membership {
     private static final Logger log = LoggerFactory.getLogger(MembershipClient.class);
-
-    /** Generous, because thousands of members may be fetching whole views at once. */
-    private static final long ADMITTED_LIMIT = 15_000 * Timing.MILLI;
-
-    private static final long FETCH_FROM_ALL_AFTER = 30 * Timing.MILLI;
 
     private static final long LEAVE_LIMIT = 1_000 * Timing.MILLI;
 
@@ -65,23 +55,16 @@ public final class MembershipClient implements Membership {
 
     private Phase phase = Phase.JOINING;
     private Ticket ticket;
-    private long incarnation;
+
+    /** Set while the phase is ADMITTED or MEMBER. */
+    private @Nullable Incarnation held;
+
     private int ticks;
     private String waitingFor = "";
     private Runnable whenLeft = () -> {};
 
-    /** The view that listeners know. It is {@link #newest} while the phase is MEMBER. */
+    /** The view that listeners know. It outlasts an incarnation. */
     private ClusterView view = ClusterView.EMPTY;
-
-    /** This attempt's view. */
-    private ClusterView newest = ClusterView.EMPTY;
-
-    private long wantedEpoch;
-    private Lease lease;
-    private Outbox outbox;
-
-    /** When this incarnation is given up unless its lease is renewed. */
-    private long deadline;
 
     /** Read without the lock. */
     private volatile long leaseEnd = Lease.NEVER;
@@ -102,8 +85,6 @@ public final class MembershipClient implements Membership {
         accusers = new Accusers(network);
         ticket = new Ticket(random.nextLong(), 0);
         ticks = random.nextInt(controllers.size());
-        lease = new Lease(controllers.size());
-        outbox = newOutbox();
         ControllerLine.Owner owner = new Dispatch();
         for (Address address : controllers) {
             lines.add(new ControllerLine(lines.size(), address, network, owner));
@@ -127,8 +108,7 @@ public final class MembershipClient implements Membership {
             return;
         }
         boolean known = phase != Phase.JOINING && lines.stream().anyMatch(ControllerLine::isOpen);
-        phase = Phase.LEAVING;
-        leaseEnd = Lease.NEVER;
+        endIncarnation(Phase.LEAVING);
         whenLeft = done;
         if (known) {
             lines.forEach(line -> line.send(new ToController.Leave(threadsAbroad)));
@@ -143,7 +123,7 @@ public final class MembershipClient implements Membership {
 
     @Override
     public long self() {
-        return phase == Phase.MEMBER ? incarnation : 0;
+        return phase == Phase.MEMBER && held != null ? held.number : 0;
     }
 
     @Override
@@ -163,69 +143,46 @@ public final class MembershipClient implements Membership {
 
     @Override
     public void catchUp(long epoch) {
-        if (holdsIncarnation() && epoch > newest.epoch() && epoch > wantedEpoch) {
-            wantedEpoch = epoch;
-            fetch();
-            if (newest != ClusterView.EMPTY) {
-                loop.schedule(FETCH_FROM_ALL_AFTER, () -> fetchFromAll(epoch));
-            }
+        if (held != null) {
+            held.catchUp(epoch);
         }
     }
 
     @Override
     public void complain(long peer) {
-        if (phase == Phase.MEMBER) {
-            outbox.sayOncePerTick(new ToController.Complain(peer));
-        }
+        ask(outbox -> outbox.sayOncePerTick(new ToController.Complain(peer)));
     }
 
     @Override
     public void suspect(long peer) {
-        if (phase == Phase.MEMBER) {
-            outbox.sayOncePerTick(new ToController.Suspect(peer));
-        }
+        ask(outbox -> outbox.sayOncePerTick(new ToController.Suspect(peer)));
     }
 
     @Override
     public void condemn(ThreadId thread, String reason) {
-        if (phase == Phase.MEMBER && !view.condemned().containsKey(thread)) {
-            outbox.condemn(thread, reason);
+        if (!view.condemned().containsKey(thread)) {
+            ask(outbox -> outbox.condemn(thread, reason));
         }
     }
 
     @Override
     public void report(long epoch, List<View.Stuck> stuck) {
-        if (phase == Phase.MEMBER) {
-            outbox.report(epoch, stuck);
-        }
+        ask(outbox -> outbox.report(epoch, stuck));
     }
 
     @Override
     public void place(byte[] report) {
-        if (phase == Phase.MEMBER) {
-            outbox.place(report);
+        ask(outbox -> outbox.place(report));
+    }
+
+    private void ask(Consumer<Outbox> request) {
+        if (phase == Phase.MEMBER && held != null) {
+            request.accept(held.outbox);
         }
     }
 
     private long now() {
         return loop.nanoTime() - origin;
-    }
-
-    private boolean holdsIncarnation() {
-        return phase == Phase.ADMITTED || phase == Phase.MEMBER;
-    }
-
-    private Outbox newOutbox() {
-        Ticket owner = ticket;
-        return new Outbox(loop, message -> {
-            if (owner == ticket) {
-                best().send(message);
-            }
-        });
-    }
-
-    private ControllerLine best() {
-        return Collections.max(lines, Comparator.comparingLong(ControllerLine::rank));
     }
 
     private void tick() {
@@ -234,14 +191,10 @@ public final class MembershipClient implements Membership {
         }
         loop.schedule(Timing.RENEW, this::tick);
         lines.forEach(ControllerLine::tick);
-        if (holdsIncarnation() && !expelIfLate()) {
-            lines.forEach(this::renew);
-            fetch();
-            outbox.tick(newest, incarnation);
-            if (deadline - now() < Timing.RENEW) {
-                loop.schedule(Math.max(0, deadline - now()), this::expelIfLate);
-            }
-        } else if (phase == Phase.JOINING) {
+        if (held != null) {
+            held.tick();
+        }
+        if (phase == Phase.JOINING) {
             accusers.tick();
             join();
         }
@@ -254,130 +207,27 @@ public final class MembershipClient implements Membership {
                 .request(new ToController.Join(ticket, profile, floor, memory.joinBytes(), accusers.reached()));
     }
 
-    private void renew(ControllerLine line) {
-        long grantTick = line.grant == null ? 0 : line.grant.tick();
-        line.request(new ToController.Renew(incarnation, ticket.session(), now(), grantTick, newest.epoch()));
-    }
-
-    private void fetch() {
-        if (wantedEpoch > newest.epoch()) {
-            best().send(new ToController.Fetch(newest.epoch(), wantedEpoch));
-        }
-    }
-
-    /** Messages, interrupts among them, wait for the view, so one slow controller must not hold it up. */
-    private void fetchFromAll(long epoch) {
-        if (phase == Phase.MEMBER && newest.epoch() < epoch) {
-            lines.forEach(line -> line.send(new ToController.Fetch(newest.epoch(), epoch)));
-        }
-    }
-
     private void admitted(long number) {
         phase = Phase.ADMITTED;
-        incarnation = number;
-        deadline = now() + ADMITTED_LIMIT;
+        held = new Incarnation(number, ticket.session(), loop, this::now, lines, new Changes());
         waitingFor = "admitted, but a majority of the controllers have not granted a lease: " + lines;
         accusers.reset();
-        lines.forEach(this::renew);
+        lines.forEach(held::renew);
     }
 
-    private void granted(ControllerLine line, Grant grant) {
-        boolean newLeader = grant.leads() && (line.grant == null || !line.grant.leads());
-        line.grant = grant;
-        lease.add(line.index, grant.sentAt(), grant.epoch());
-        outbox.placed(grant.placed());
-        if (!grant.counted() && !line.hurried) {
-            line.hurried = true;
-            renew(line);
+    private void endIncarnation(Phase next) {
+        leaseEnd = Lease.NEVER;
+        phase = next;
+        if (held != null) {
+            held.end();
+            held = null;
         }
-        if (newLeader) {
-            outbox.repeat(newest, incarnation);
-        }
-        // A whole view is large, so it is asked for once: from the leader, or else at the next tick.
-        if (newest == ClusterView.EMPTY) {
-            wantedEpoch = Math.max(wantedEpoch, grant.epoch());
-            if (newLeader) {
-                fetch();
-            }
-        } else {
-            catchUp(grant.epoch());
-        }
-        extendLease();
-    }
-
-    private void changed(List<byte[]> deltas) {
-        ClusterView next = newest;
-        for (byte[] bytes : deltas) {
-            ViewDelta delta = ViewDelta.read(new In(bytes));
-            if (delta.from() == next.epoch()) {
-                next = next.apply(delta);
-            }
-        }
-        adopt(next);
-    }
-
-    private void adopt(ClusterView next) {
-        if (next.epoch() <= newest.epoch() || next.epoch() < incarnation) {
-            return;
-        }
-        if (next.member(incarnation) == null) {
-            expel(next.describeGone(incarnation));
-            return;
-        }
-        newest = next;
-        outbox.viewChanged(next);
-        if (phase == Phase.MEMBER) {
-            ClusterView before = view;
-            view = next;
-            listeners.forEach(listener -> listener.viewChanged(before, next));
-        }
-        extendLease();
-    }
-
-    private void extendLease() {
-        long start = lease.start(newest.epoch());
-        long now = now();
-        if (!holdsIncarnation() || start + Timing.LEASE <= leaseEnd || start == Lease.NEVER) {
-            return;
-        }
-        deadline = start + Timing.EXPEL;
-        if (start + Timing.LEASE <= now) {
-            return;
-        }
-        // Read the clock after the write: a thread may have found the old lease expired just before it.
-        long oldEnd = leaseEnd;
-        leaseEnd = start + Timing.LEASE;
-        if (phase == Phase.ADMITTED) {
-            phase = Phase.MEMBER;
-            view = newest;
-            waitingFor = "";
-            log.info("Joined as {}, incarnation {}", profile.title(), incarnation);
-            // A new incarnation has no threads, so it has stopped all that are dead.
-            outbox.report(view.fenceEpoch(), List.of());
-            listeners.forEach(Listener::joined);
-        } else if (oldEnd <= now()) {
-            listeners.forEach(Listener::leaseRegained);
-        }
-    }
-
-    private boolean expelIfLate() {
-        boolean late = holdsIncarnation() && now() >= deadline;
-        if (late) {
-            expel(profile.title() + " lost its lease: no majority of the controllers answered it in time");
-        }
-        return late;
     }
 
     private void expel(String reason) {
         boolean wasMember = phase == Phase.MEMBER;
-        leaseEnd = Lease.NEVER;
-        phase = Phase.JOINING;
+        endIncarnation(Phase.JOINING);
         ticket = new Ticket(ticket.session(), ticket.attempt() + 1);
-        incarnation = 0;
-        newest = ClusterView.EMPTY;
-        wantedEpoch = 0;
-        lease = new Lease(lines.size());
-        outbox = newOutbox();
         lines.forEach(ControllerLine::close);
         log.warn("Joining again: {}", reason);
         if (wasMember) {
@@ -410,14 +260,42 @@ public final class MembershipClient implements Membership {
         }
     }
 
-    private void withIncarnation(ControllerLine line, FromController message) {
-        switch (message) {
-            case Grant grant -> granted(line, grant);
-            case Changes changes -> changed(changes.deltas());
-            case Whole whole -> adopt(ClusterView.read(new In(whole.view())));
-            case Evicted evicted -> expel(evicted.reason());
-            case Wait _ -> line.grant = null;
-            case Welcome _, Refuse _, Probe _, Answer _ -> {}
+    private final class Changes implements Incarnation.Owner {
+        @Override
+        public void viewChanged(ClusterView next) {
+            if (phase == Phase.MEMBER) {
+                ClusterView before = view;
+                view = next;
+                listeners.forEach(listener -> listener.viewChanged(before, next));
+            }
+        }
+
+        @Override
+        public void leased(long end, ClusterView newest) {
+            // Read the clock after the write: a thread may have found the old lease expired just before it.
+            long oldEnd = leaseEnd;
+            leaseEnd = end;
+            if (phase == Phase.ADMITTED) {
+                phase = Phase.MEMBER;
+                view = newest;
+                waitingFor = "";
+                log.info("Joined as {}, incarnation {}", profile.title(), self());
+                // A new incarnation has no threads, so it has stopped all that are dead.
+                report(view.fenceEpoch(), List.of());
+                listeners.forEach(Listener::joined);
+            } else if (oldEnd <= now()) {
+                listeners.forEach(Listener::leaseRegained);
+            }
+        }
+
+        @Override
+        public void evicted(String reason) {
+            expel(reason);
+        }
+
+        @Override
+        public void expired() {
+            expel(profile.title() + " lost its lease: no majority of the controllers answered it in time");
         }
     }
 
@@ -432,16 +310,15 @@ public final class MembershipClient implements Membership {
                 whileJoining(message);
             } else if (phase == Phase.LEAVING && message instanceof Evicted) {
                 stop();
-            } else if (holdsIncarnation() && !expelIfLate()) {
-                withIncarnation(line, message);
+            } else if (held != null) {
+                held.received(line, message);
             }
         }
 
         @Override
         public void broke(ControllerLine line) {
-            if (holdsIncarnation() && !line.hurried) {
-                line.hurried = true;
-                renew(line);
+            if (held != null) {
+                held.hurry(line);
             }
         }
     }

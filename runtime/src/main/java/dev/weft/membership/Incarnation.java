@@ -1,0 +1,211 @@
+package dev.weft.membership;
+
+import dev.weft.loop.Loop;
+import dev.weft.membership.FromController.Answer;
+import dev.weft.membership.FromController.Changes;
+import dev.weft.membership.FromController.Evicted;
+import dev.weft.membership.FromController.Grant;
+import dev.weft.membership.FromController.Probe;
+import dev.weft.membership.FromController.Refuse;
+import dev.weft.membership.FromController.Wait;
+import dev.weft.membership.FromController.Welcome;
+import dev.weft.membership.FromController.Whole;
+import dev.weft.wire.In;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * One incarnation of a member, from its admission to its end: renews its lease and keeps its view up to date. Once it
+ * has ended it sends nothing, and its owner hears nothing.
+ */
+final class Incarnation {
+    /** Generous, because thousands of members may be fetching whole views at once. */
+    private static final long FIRST_LEASE_LIMIT = 15_000 * Timing.MILLI;
+
+    private static final long FETCH_FROM_ALL_AFTER = 30 * Timing.MILLI;
+
+    /** Hears what becomes of it. */
+    interface Owner {
+        void viewChanged(ClusterView next);
+
+        /** The lease now runs until then, which is later than before and still to come. */
+        void leased(long end, ClusterView newest);
+
+        void evicted(String reason);
+
+        /** It has had no lease for too long. */
+        void expired();
+    }
+
+    final long number;
+    final Outbox outbox;
+
+    private final long session;
+    private final Loop loop;
+    private final LongSupplier clock;
+    private final List<ControllerLine> lines;
+    private final Owner owner;
+    private final Lease lease;
+
+    private ClusterView view = ClusterView.EMPTY;
+    private long wantedEpoch;
+    private long leaseStart = Lease.NEVER;
+    private boolean ended;
+
+    /** When it is given up unless its lease is renewed. */
+    private long deadline;
+
+    Incarnation(long number, long session, Loop loop, LongSupplier clock, List<ControllerLine> lines, Owner owner) {
+        this.number = number;
+        this.session = session;
+        this.loop = loop;
+        this.clock = clock;
+        this.lines = lines;
+        this.owner = owner;
+        lease = new Lease(lines.size());
+        outbox = new Outbox(loop, this::sendToBest);
+        deadline = clock.getAsLong() + FIRST_LEASE_LIMIT;
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    void tick() {
+        if (!endIfLate()) {
+            lines.forEach(this::renew);
+            fetch();
+            outbox.tick(view, number);
+            long left = deadline - clock.getAsLong();
+            if (left < Timing.RENEW) {
+                loop.schedule(Math.max(0, left), this::endIfLate);
+            }
+        }
+    }
+
+    void renew(ControllerLine line) {
+        long grantTick = line.grant == null ? 0 : line.grant.tick();
+        line.request(new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch()));
+    }
+
+    /** Renews ahead of the next tick, once at most. */
+    void hurry(ControllerLine line) {
+        if (!line.hurried) {
+            line.hurried = true;
+            renew(line);
+        }
+    }
+
+    void catchUp(long epoch) {
+        if (epoch > view.epoch() && epoch > wantedEpoch) {
+            wantedEpoch = epoch;
+            fetch();
+            if (view != ClusterView.EMPTY) {
+                loop.schedule(FETCH_FROM_ALL_AFTER, () -> fetchFromAll(epoch));
+            }
+        }
+    }
+
+    void received(ControllerLine line, FromController message) {
+        if (endIfLate()) {
+            return;
+        }
+        switch (message) {
+            case Grant grant -> granted(line, grant);
+            case Changes changes -> changed(changes.deltas());
+            case Whole whole -> adopt(ClusterView.read(new In(whole.view())));
+            case Evicted evicted -> owner.evicted(evicted.reason());
+            case Wait _ -> line.grant = null;
+            case Welcome _, Refuse _, Probe _, Answer _ -> {}
+        }
+    }
+
+    private void sendToBest(ToController message) {
+        if (!ended) {
+            Collections.max(lines, Comparator.comparingLong(ControllerLine::rank)).send(message);
+        }
+    }
+
+    private void fetch() {
+        if (wantedEpoch > view.epoch()) {
+            sendToBest(new ToController.Fetch(view.epoch(), wantedEpoch));
+        }
+    }
+
+    /** Messages, interrupts among them, wait for the view, so one slow controller must not hold it up. */
+    private void fetchFromAll(long epoch) {
+        if (!ended && view.epoch() < epoch) {
+            lines.forEach(line -> line.send(new ToController.Fetch(view.epoch(), epoch)));
+        }
+    }
+
+    private void granted(ControllerLine line, Grant grant) {
+        boolean newLeader = grant.leads() && (line.grant == null || !line.grant.leads());
+        line.grant = grant;
+        lease.add(line.index, grant.sentAt(), grant.epoch());
+        outbox.placed(grant.placed());
+        if (!grant.counted()) {
+            hurry(line);
+        }
+        if (newLeader) {
+            outbox.repeat(view, number);
+        }
+        // A whole view is large, so it is asked for once: from the leader, or else at the next tick.
+        if (view == ClusterView.EMPTY) {
+            wantedEpoch = Math.max(wantedEpoch, grant.epoch());
+            if (newLeader) {
+                fetch();
+            }
+        } else {
+            catchUp(grant.epoch());
+        }
+        extendLease();
+    }
+
+    private void changed(List<byte[]> deltas) {
+        ClusterView next = view;
+        for (byte[] bytes : deltas) {
+            ViewDelta delta = ViewDelta.read(new In(bytes));
+            if (delta.from() == next.epoch()) {
+                next = next.apply(delta);
+            }
+        }
+        adopt(next);
+    }
+
+    private void adopt(ClusterView next) {
+        if (next.epoch() <= view.epoch() || next.epoch() < number) {
+            return;
+        }
+        if (next.member(number) == null) {
+            owner.evicted(next.describeGone(number));
+            return;
+        }
+        view = next;
+        outbox.viewChanged(next);
+        owner.viewChanged(next);
+        extendLease();
+    }
+
+    private void extendLease() {
+        long start = lease.start(view.epoch());
+        if (ended || start <= leaseStart) {
+            return;
+        }
+        leaseStart = start;
+        deadline = start + Timing.EXPEL;
+        if (start + Timing.LEASE > clock.getAsLong()) {
+            owner.leased(start + Timing.LEASE, view);
+        }
+    }
+
+    /** Returns whether it has ended. */
+    private boolean endIfLate() {
+        if (!ended && clock.getAsLong() >= deadline) {
+            owner.expired();
+        }
+        return ended;
+    }
+}

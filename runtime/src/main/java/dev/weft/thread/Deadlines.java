@@ -154,7 +154,10 @@ final class Deadlines {
             return false;
         }
         if (!onlyAwaitsItsTurn(strand, entry)) {
-            site.fence.kill(strand, "a call to " + site.nameOf(entry.callee) + " was held up for 4 s by a failure");
+            String reason = site.isGone(entry.callee)
+                    ? "a call was held up for 4 s, and " + site.view().describeGone(entry.callee)
+                    : "a call to " + site.nameOf(entry.callee) + " was held up for 4 s by a failure";
+            site.fence.kill(strand, reason);
         }
         return true;
     }

@@ -35,6 +35,7 @@ final class Admission {
     }
 
     void join(ClusterState state, Session session, ToController.Join join) {
+        watch.joining(join.ticket());
         Joiner joiner = joiners.computeIfAbsent(session, _ -> new Joiner(session, join));
         joiner.join = join;
         joiner.submitted = false;

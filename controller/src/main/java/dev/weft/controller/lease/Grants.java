@@ -64,7 +64,7 @@ final class Grants {
             session.sentEpoch = Math.max(session.sentEpoch, renew.epoch());
             sessions.put(incarnation, session);
             push(state, session);
-            boolean counted = watch.grant(incarnation, renew.grantTick());
+            boolean counted = watch.grant(member, renew.grantTick());
             session.send(new FromController.Grant(
                     renew.sentAt(), watch.now(), state.view().epoch(), member.placed(), seating.leads(), counted));
         }

@@ -3,7 +3,9 @@ package dev.weft.controller.lease;
 import dev.weft.controller.quorum.PeerMessage.Testimony;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
+import dev.weft.membership.Ticket;
 import dev.weft.membership.Timing;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +24,7 @@ final class Watch {
 
     private final Loop loop;
     private final Map<Long, Heard> members = new LinkedHashMap<>();
-    private final Map<Long, Long> grantedAt = new LinkedHashMap<>();
+    private final Map<Ticket, Granted> granted = new LinkedHashMap<>();
 
     /** Grants that this controller has forgotten, in an earlier run or under an earlier seat, were no later than this. */
     private long forgottenGrantsAt;
@@ -61,10 +63,10 @@ final class Watch {
      * Notes a grant. Returns whether the renewal counts as hearing the member: one that cannot hear the grants has no
      * lease, and must be evicted however often it asks.
      */
-    boolean grant(long incarnation, long acknowledgedTick) {
+    boolean grant(Registration to, long acknowledgedTick) {
         lastGrantAt = loop.nanoTime();
-        grantedAt.put(incarnation, lastGrantAt);
-        Heard member = members.get(incarnation);
+        granted.put(to.ticket(), new Granted(to.incarnation(), lastGrantAt + Timing.LEASE_WAIT));
+        Heard member = members.get(to.incarnation());
         if (member == null || acknowledgedTick == 0 || tick - acknowledgedTick > RECENT_GRANT_TICKS) {
             return false;
         }
@@ -73,6 +75,17 @@ final class Watch {
         }
         member.silence = 0;
         return true;
+    }
+
+    /**
+     * A process that asks to join has given up the lease of its last attempt. What is left to wait for is the time that
+     * its running threads have to notice.
+     */
+    void joining(Ticket ticket) {
+        long noticedAt = loop.nanoTime() + Timing.LEASE_WAIT - Timing.LEASE;
+        granted.computeIfPresent(
+                new Ticket(ticket.session(), ticket.attempt() - 1),
+                (_, last) -> noticedAt - last.overAt < 0 ? new Granted(last.incarnation, noticedAt) : last);
     }
 
     void tick() {
@@ -86,7 +99,7 @@ final class Watch {
             members.values().forEach(member -> member.silence++);
         }
         long now = loop.nanoTime();
-        grantedAt.values().removeIf(at -> now - at >= Timing.LEASE_WAIT);
+        granted.values().removeIf(last -> now - last.overAt >= 0);
     }
 
     long silenceTicks(long incarnation) {
@@ -115,9 +128,12 @@ final class Watch {
 
     Testimony testimony(ClusterState state) {
         boolean forgottenMayRun = loop.nanoTime() - forgottenGrantsAt < Timing.LEASE_WAIT;
-        List<Long> leased = state.leaseWaits().keySet().stream()
-                .filter(evicted -> forgottenMayRun || grantedAt.containsKey(evicted))
-                .toList();
+        List<Long> leased = forgottenMayRun
+                ? List.copyOf(state.leaseWaits().keySet())
+                : granted.values().stream()
+                        .map(Granted::incarnation)
+                        .filter(state.leaseWaits()::containsKey)
+                        .toList();
         return new Testimony(state.view().epoch(), silentFor(QUIET_TICKS), silentFor(SILENT_TICKS), leased);
     }
 
@@ -127,6 +143,9 @@ final class Watch {
                 .map(Map.Entry::getKey)
                 .toList();
     }
+
+    /** The last grant to an incarnation. */
+    private record Granted(long incarnation, long overAt) {}
 
     private static final class Heard {
         long silence;

@@ -202,6 +202,16 @@ class LeaseTest {
     }
 
     @Test
+    void theBarrierDoesNotWaitOutTheLeaseOfAMemberThatHasGivenItUp() {
+        world.separate(a.host, b.host);
+        complainTwice(a, b);
+        world.await(500, () -> !b.expulsions.isEmpty());
+        world.run(200);
+        assertThat(a.isStable()).isFalse();
+        world.await(900, a::isStable);
+    }
+
+    @Test
     void aNodeInMostComplaintsGoesBeforeAnyClientAndOtherwiseTheClientGoes() {
         Member client = cluster.client("x", "app");
         cluster.settle();

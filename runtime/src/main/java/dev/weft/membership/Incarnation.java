@@ -124,7 +124,8 @@ final class Incarnation {
 
     private void sendToBest(ToController message) {
         if (!ended) {
-            Collections.max(lines, Comparator.comparingLong(ControllerLine::rank)).send(message);
+            Collections.max(lines, Comparator.comparingLong(ControllerLine::rank))
+                    .send(message);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.weft.check.record;
 /** Numbers for operations and their writes, unique across all the clients of a check, and never 0. */
 public final class Ids {
     public static final int MAX_CLIENT = (1 << 20) - 1;
+    public static final long DIGEST_FACTOR = 0x9E3779B97F4A7C15L;
     private static final int STEP_BITS = 4;
     private static final int INDEX_BITS = 31;
 
@@ -28,7 +29,7 @@ public final class Ids {
 
     /** Folds one more write into the digest of a cell's history. */
     public static long digest(long digest, long write) {
-        return Long.rotateLeft((digest ^ write) * 0x9E3779B97F4A7C15L, 29);
+        return digest * DIGEST_FACTOR + write;
     }
 
     public static String show(long id) {

@@ -9,6 +9,9 @@ import java.util.List;
 /**
  * A counter that remembers how it got its value. Its journal keeps each write until some client has it on record, so
  * the judge learns the fate of every write, also those of failed threads, and the state stays small.
+ *
+ * <p>A call to code that is not woven, such as {@link Ids}, makes an object's threads wait for their saves. Only one cell
+ * in eight makes such a call, so that the others put overlapping saves to the test.
  */
 @Shared
 public class Cell {
@@ -39,7 +42,7 @@ public class Cell {
      */
     Trip visit(Route route, int step, long saw, long released) {
         Route.Stop stop = route.stops().get(step);
-        long write = Ids.write(route.op(), step + 1);
+        long write = stop.write();
         View view;
         long seen;
         synchronized (this) {
@@ -49,10 +52,10 @@ public class Cell {
             }
             if (stop.held()) {
                 Trip rest = onward(route, step, seen, released);
-                rest.views().add(stop.writes() ? close(stop, write, saw, rest.released()) : view(stop, false));
+                rest.views().add(stop.writes() ? close(stop, saw, rest.released()) : view(stop, false));
                 return new Trip(rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite());
             }
-            view = stop.writes() ? close(stop, write, saw, released) : view(stop, false);
+            view = stop.writes() ? close(stop, saw, released) : view(stop, false);
         }
         Trip rest = onward(route, step, seen, stop.writes() ? write : released);
         rest.views().add(view);
@@ -78,7 +81,8 @@ public class Cell {
         return holder == op;
     }
 
-    synchronized View close(Route.Stop stop, long write, long saw, long followed) {
+    synchronized View close(Route.Stop stop, long saw, long followed) {
+        long write = stop.write();
         int recorded = Math.clamp(stop.recorded() - firstVersion() + 1, 0, journal.length / ENTRY);
         journal = Arrays.copyOfRange(journal, recorded * ENTRY, journal.length + ENTRY);
         journal[journal.length - 3] = write;
@@ -86,7 +90,7 @@ public class Cell {
         journal[journal.length - 1] = followed;
         version++;
         lastWrite = write;
-        digest = Ids.digest(digest, write);
+        digest = stop.cell() % 8 == 3 ? Ids.digest(digest, write) : digest * Ids.DIGEST_FACTOR + write;
         holder = 0;
         return view(stop, true);
     }

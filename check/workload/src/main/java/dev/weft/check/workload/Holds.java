@@ -54,7 +54,7 @@ final class Holds {
             boolean sawOwnWrite = new CallBack(cell, op).via(relays, List.of());
             long closingAt = session.now();
             session.record(new Event.Reentered(op, sawOwnWrite, closingAt - calledAt));
-            view = cell.close(session.stopAt(number, true, true), Ids.write(op, 1), 0, 0);
+            view = cell.close(session.stopAt(number, Ids.write(op, 1), true), 0, 0);
             heldAt = closingAt;
         }
         session.record(op, view);

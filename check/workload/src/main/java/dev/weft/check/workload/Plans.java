@@ -2,6 +2,7 @@ package dev.weft.check.workload;
 
 import dev.weft.Weft;
 import dev.weft.check.record.Event;
+import dev.weft.check.record.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -11,6 +12,7 @@ final class Plans {
     private Plans() {}
 
     static void run(Session session, RandomGenerator random) {
+        long op = session.begin(Event.Kind.PLAN, "");
         List<Route.Stop> stops = new ArrayList<>();
         boolean held = random.nextBoolean();
         int length = random.nextInt(5, Keys.TIERS + 1);
@@ -18,9 +20,9 @@ final class Plans {
             boolean first = tier == 0;
             boolean hot = !first && random.nextDouble() < session.load.hot();
             int cell = tier * Keys.CELLS_PER_TIER + random.nextInt(hot ? Keys.HOT_CELLS_PER_TIER : Keys.CELLS_PER_TIER);
-            stops.add(session.stopAt(cell, first || random.nextInt(8) > 0, first || held));
+            boolean writes = first || random.nextInt(8) > 0;
+            stops.add(session.stopAt(cell, writes ? Ids.write(op, tier + 1) : 0, first || held));
         }
-        long op = session.begin(Event.Kind.PLAN, "");
         Route route = new Route(op, session.keys, stops, random.nextInt(10) < 6);
         session.record(session.attempt(op, () -> {
             Cell.Trip trip =

@@ -62,8 +62,8 @@ final class Session implements AutoCloseable {
         }
     }
 
-    Route.Stop stopAt(int cell, boolean writes, boolean held) {
-        return new Route.Stop(cell, writes, held, recorded.get(cell));
+    Route.Stop stopAt(int cell, long write, boolean held) {
+        return new Route.Stop(cell, write, held, recorded.get(cell));
     }
 
     long begin(Event.Kind kind, String detail) {

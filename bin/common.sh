@@ -43,7 +43,7 @@ is_stale() {
   local stamp=$1
   shift
   [[ ! -e $stamp || -n $(find "$@" \( -name target -o -name .git -o -path '*/src/test' \) -prune -o \
-    \( -name pom.xml -o -path '*/src/main/*' -o -name '*.options' \) -newer "$stamp" -print -quit) ]]
+    \( -name pom.xml -o -path '*/src/main/*' -o -name '*.options' -o -name launch \) -newer "$stamp" -print -quit) ]]
 }
 
 # Runs Maven with its output in a log, and shows each module as it starts.

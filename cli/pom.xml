@@ -90,10 +90,14 @@
               <goal>copy-resources</goal>
             </goals>
             <configuration>
-              <outputDirectory>${project.build.directory}/dist/conf</outputDirectory>
+              <outputDirectory>${project.build.directory}/dist</outputDirectory>
               <resources>
                 <resource>
-                  <directory>../conf</directory>
+                  <directory>..</directory>
+                  <includes>
+                    <include>bin/launch</include>
+                    <include>conf/*</include>
+                  </includes>
                 </resource>
               </resources>
             </configuration>

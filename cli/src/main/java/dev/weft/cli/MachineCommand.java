@@ -4,6 +4,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.Installation;
 import dev.weft.local.Role;
 import dev.weft.local.Server;
+import dev.weft.local.StartCache;
 import dev.weft.local.Supervisor;
 import dev.weft.local.UserError;
 import dev.weft.model.Address;
@@ -75,6 +76,7 @@ final class MachineCommand implements Callable<Integer> {
             throw new UserError(
                     "no controller has this machine's address and --nodes is 0, so there is nothing to run");
         }
+        StartCache.makeIfMissing(Console::say);
         Supervisor supervisor = new Supervisor(System.out::println);
         Serving.atExit(() -> {
             supervisor.close();

@@ -30,6 +30,7 @@ public final class Main {
             BenchCommand.class,
             BenchSumCommand.class,
             InitCommand.class,
+            PrepareCommand.class,
             MachineCommand.class,
             StatusCommand.class,
             ThreadsCommand.class,

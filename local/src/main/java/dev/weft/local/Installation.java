@@ -4,9 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** The folder with Weft's {@code lib/}, {@code conf/} and {@code apps/}. */
+/** The folder with Weft's {@code bin/launch}, {@code lib/}, {@code conf/} and {@code apps/}. */
 public record Installation(Path home) {
     /** The one that this process was started from. */
     public static Installation current() {
@@ -25,20 +24,13 @@ public record Installation(Path home) {
     /** The command that {@code bin/weft ARGS} would run, with more JVM options. */
     public ProcessBuilder command(Role role, List<String> jvmOptions, List<String> args) {
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("@" + home.resolve("conf/common.options"));
-        if (role == Role.NODE || role == Role.CLIENT) {
-            command.add("@" + home.resolve("conf/member.options"));
-            command.add("@" + home.resolve("conf/compiler.options"));
-        }
-        command.add("@" + home.resolve("conf/" + role + ".options"));
-        Stream.of(System.getenv().getOrDefault("WEFT_OPTS", "").split("\\s+"))
-                .filter(option -> !option.isEmpty())
-                .forEach(command::add);
+        command.add(home.resolve("bin/launch").toString());
         command.addAll(jvmOptions);
-        command.addAll(List.of("-Dweft.home=" + home, "-cp", home.resolve("lib") + "/*", "dev.weft.cli.Main"));
+        command.add(role.toString());
         command.addAll(args);
-        return new ProcessBuilder(command);
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        return builder;
     }
 
     /** The command that runs a main class as a client of the cluster whose files are in {@code dir}. */

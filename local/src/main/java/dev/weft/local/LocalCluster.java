@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
-    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration READY_POLL = Duration.ofMillis(100);
 
     /** More JVMs starting at once would starve the running ones of their leases. */
@@ -52,6 +52,12 @@ public final class LocalCluster implements AutoCloseable {
             throws InterruptedException {
         // Refuses a missing or broken jar before anything is written.
         UserError.ifRefused(() -> AppCode.load(spec.app()));
+        StartCache.makeIfMissing(progress);
+        return upWithoutPreparing(dir, spec, lifetime, progress);
+    }
+
+    static LocalCluster upWithoutPreparing(Path dir, ClusterSpec spec, Lifetime lifetime, Consumer<String> progress)
+            throws InterruptedException {
         LocalCluster cluster = new LocalCluster(dir, lifetime, spec.jvmOptions(), spec.launchHook(), progress);
         if (cluster.folder.isUsed() && cluster.processes().stream().noneMatch(LocalProcess::alive)) {
             // A console that has outlived the rest would keep the old code and keys.
@@ -183,7 +189,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGTERM, and returns when the process is gone. */
     public void stop(String name) throws InterruptedException {
-        end(List.of(process(name)), LocalProcess::terminate);
+        stop(List.of(name));
+    }
+
+    void stop(List<String> names) throws InterruptedException {
+        end(names.stream().map(this::process).toList(), LocalProcess::terminate);
     }
 
     public void pause(String name) {

@@ -3,6 +3,7 @@ package dev.weft.rehearsal;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.spi.Backend;
+import dev.weft.spi.Backends;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.concurrent.ExecutionException;
 /** Does once what most applications do. Loaded only by name, from a weaving loader. */
 @Shared
 public class Understudy {
+    private static final int PERFORMANCES = 20;
+
     private final Map<String, Line> lines = new HashMap<>();
     private final List<Cue> cues = new ArrayList<>();
     private final long[] counts = new long[4];
@@ -31,9 +34,16 @@ public class Understudy {
         }
     }
 
-    public static void perform(Backend api) throws Exception {
-        Understudy one = api.get(Understudy.class, "one");
-        Understudy other = api.get(Understudy.class, "other");
+    /** Performs as a client of a real cluster, often enough to meet every node of a small one. */
+    public static void main(String[] args) throws Exception {
+        for (int i = 0; i < PERFORMANCES; i++) {
+            perform(Backends.current(), i);
+        }
+    }
+
+    public static void perform(Backend api, int number) throws Exception {
+        Understudy one = api.get(Understudy.class, "one-" + number);
+        Understudy other = api.get(Understudy.class, "other-" + number);
         Line line = new Line("line " + api.nodeName(), 1, 2, 3, Tone.PLAIN, List.of(other));
         LogicalThread<Line> thread = api.start(null, () -> one.say(line, other));
         try {

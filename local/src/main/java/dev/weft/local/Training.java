@@ -1,0 +1,70 @@
+package dev.weft.local;
+
+import dev.weft.rehearsal.Rehearsal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Takes a small cluster through calls, an interrupt and a crash, while a controller and a node record what they load. */
+final class Training {
+    private static final int NODES = 4;
+    private static final String VICTIM = "node-4";
+    private static final Duration LIMIT = Duration.ofMinutes(2);
+
+    /** The processes that record, and the names under which {@code bin/launch} looks for their caches. */
+    private static final Map<String, String> RECORDERS =
+            Map.of("controller-1", "controller.aot", "node-1", "member.aot");
+
+    /** The user's options may name ports, files or a collector that the caches must not depend on. */
+    private static final List<String> USER_OPTIONS =
+            List.of("WEFT_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
+    private Training() {}
+
+    /** Leaves the caches in the folder, or throws. */
+    static void run(Path folder) throws InterruptedException {
+        try (Scratch scratch = new Scratch("weft-prepare-")) {
+            ClusterSpec spec = ClusterSpec.of(
+                            NODES, List.of(Installation.current().app("weft-kestrel")))
+                    .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
+                    .withLaunchHook((process, command) -> {
+                        withoutUserOptions(command);
+                        String cache = RECORDERS.get(process.name());
+                        if (cache != null) {
+                            command.command().addAll(1, recording(folder.resolve(cache)));
+                        }
+                    });
+            LocalCluster cluster = LocalCluster.upWithoutPreparing(scratch.dir(), spec, Lifetime.OWNED, _ -> {});
+            cluster.kill(VICTIM);
+            perform(cluster);
+            cluster.stop(List.copyOf(RECORDERS.keySet()));
+            if (!RECORDERS.values().stream().map(folder::resolve).allMatch(Files::exists)) {
+                throw new UserError("the JVM wrote no cache");
+            }
+            scratch.discardLogs();
+        }
+    }
+
+    /** Method profiles are left out: they would be this run's, and can crash a JVM with other compiler options. */
+    private static List<String> recording(Path cache) {
+        return List.of("-XX:AOTCacheOutput=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining");
+    }
+
+    private static void perform(LocalCluster cluster) throws InterruptedException {
+        Process client = Lifetime.OWNED.start(withoutUserOptions(cluster.client("understudy", Rehearsal.UNDERSTUDY))
+                .redirectErrorStream(true)
+                .redirectOutput(cluster.dir().resolve("logs/understudy.log").toFile()));
+        try (Undo _ = new Undo(() -> client.destroyForcibly().onExit().join())) {
+            if (!client.waitFor(LIMIT) || client.exitValue() != 0) {
+                throw new UserError("a trial cluster did not work");
+            }
+        }
+    }
+
+    private static ProcessBuilder withoutUserOptions(ProcessBuilder command) {
+        USER_OPTIONS.forEach(command.environment()::remove);
+        return command;
+    }
+}

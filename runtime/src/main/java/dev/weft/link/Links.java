@@ -26,6 +26,14 @@ public interface Links {
     /** Writes the message now and sends it at the end of the batch. The target may be this member, or evicted. */
     void send(long to, Lane lane, Writable message);
 
+    /**
+     * As {@link #send}, for a message whose loss someone else would notice: a request whose answer is {@linkplain #expect
+     * expected}, that answer, or a spare copy. A large cluster spends no packet on its acknowledgement for some seconds.
+     */
+    default void sendUnwatched(long to, Lane lane, Writable message) {
+        send(to, lane, message);
+    }
+
     void handle(Lane lane, Handler handler);
 
     /** Bytes sent to the peer on that lane and not yet acknowledged. */
@@ -33,12 +41,17 @@ public interface Links {
 
     /**
      * Counts the answers that this member awaits from the peer. While that is above 0, or a message is unacknowledged,
-     * silence is probed, and after 2 s complained of.
+     * silence is probed, and in the end complained of.
      */
     void expect(long peer, int change);
 
     /** How long the peer has been silent while it was being probed; 0 if it is not. */
     long silenceNanos(long peer);
+
+    /** The part of that silence in which the peer owed a word. A routine probe starts it at 0. */
+    default long overdueNanos(long peer) {
+        return 0;
+    }
 
     /** Takes one lane's messages. */
     interface Handler {

@@ -24,7 +24,12 @@ final class Outbox {
     private long sent;
     private long end;
 
-    void add(long epoch, Writable message) {
+    /** The ends of the newest watched message and of the newest unwatched one. */
+    private long watchedEnd;
+
+    private long unwatchedEnd;
+
+    void add(long epoch, Writable message, boolean watched) {
         Out tail = chunks.peekLast();
         if (tail == null || tail.size() >= Wire.FRAGMENT_BYTES) {
             tail = spare != null ? spare : new Out(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096);
@@ -34,6 +39,23 @@ final class Outbox {
         int before = tail.size();
         Wire.writeMessage(tail, epoch, message);
         end += tail.size() - before;
+        if (watched) {
+            watchedEnd = end;
+        } else {
+            unwatchedEnd = end;
+        }
+    }
+
+    boolean hasWatched() {
+        return acked < watchedEnd;
+    }
+
+    boolean hasUnwatched() {
+        return acked < unwatchedEnd;
+    }
+
+    void watchAll() {
+        watchedEnd = end;
     }
 
     long backlog() {

@@ -8,6 +8,7 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Either end dials when it has something to send or awaits something, and has no connection.
+ *   <li>A silent connection may only be slow. It stays in use until a spare has been opened, or it is heard again.
  *   <li>A connection that arrives replaces the present one, since its dialler has given up on that.
  *   <li>The exception is two dials that cross: the lower incarnation keeps its own, and only reads the other, which the
  *       higher closes on its own. If a probe arrives there instead, the lower's dial is not getting through.
@@ -28,11 +30,8 @@ final class Peer implements Inbox.Sink {
     private static final long FIRST_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long LONGEST_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** This much is acknowledged at once, so that the sender's window stays open. */
+    /** This much is acknowledged at once, so that the sender's window stays open. Less waits for a frame or a probe. */
     private static final int PROMPT_ACK_BYTES = Wire.WINDOW_BYTES / 4;
-
-    /** Less waits this many ticks for a frame to ride on. */
-    private static final int LATE_ACK_TICKS = 2;
 
     final long id;
 
@@ -54,16 +53,17 @@ final class Peer implements Inbox.Sink {
 
     private @Nullable End current;
     private @Nullable End crossed;
+    private @Nullable End spare;
     private Loop.@Nullable Timer redial;
     private long redialNanos = FIRST_REDIAL_NANOS;
     private int expected;
-    private int ticksOwingAck;
     private boolean mustProbe;
     private boolean mustAnswer;
 
     /** The silence starts with the first tick after this was set. */
     private boolean heard = true;
 
+    private boolean heardSinceSweep;
     private boolean dropped;
 
     Peer(ReliableLinks links, Loop loop, Membership membership, long id, long memberAtEpoch) {
@@ -90,6 +90,10 @@ final class Peer implements Inbox.Sink {
         return heard || !isWaiting() ? 0 : silence.probedNanos();
     }
 
+    long overdueNanos() {
+        return heard || !isWaiting() ? 0 : silence.overdueNanos();
+    }
+
     /** Takes a connection whose HELLO named this peer. */
     Network.Receiver accept(Network.Connection connection) {
         End end = new End(false);
@@ -108,8 +112,11 @@ final class Peer implements Inbox.Sink {
         if (dropped) {
             return;
         }
-        if (current == null && redial == null && isWaiting()) {
-            dial();
+        if (current == null && redial == null && (isWaiting() || any(Outbox::hasUnwatched))) {
+            End end = dial();
+            if (end != null) {
+                greet(end);
+            }
         }
         if (current == null) {
             return;
@@ -118,6 +125,9 @@ final class Peer implements Inbox.Sink {
         frame.truncate(0);
         // A member without a lease sends nothing that would only show it to be alive.
         boolean speak = (mustProbe || mustAnswer) && membership.leased();
+        if (speak && mustAnswer) {
+            connection.send(frame.array(), 0, 0);
+        }
         if (speak && mustProbe) {
             frame.u8(Wire.PROBE);
         }
@@ -134,7 +144,6 @@ final class Peer implements Inbox.Sink {
                 inbox.writeAck(frame);
             }
         }
-        ticksOwingAck = 0;
         for (int lane = 0; lane < outboxes.length; lane++) {
             while (outboxes[lane].canSend()) {
                 if (frame.size() >= Wire.FRAGMENT_BYTES) {
@@ -144,7 +153,9 @@ final class Peer implements Inbox.Sink {
                 outboxes[lane].sendFragment(frame, lane);
             }
         }
-        connection.send(frame.array(), 0, frame.size());
+        if (frame.size() > 0) {
+            connection.send(frame.array(), 0, frame.size());
+        }
     }
 
     /** Returns whether the link needs further ticks. */
@@ -152,17 +163,14 @@ final class Peer implements Inbox.Sink {
         if (dropped) {
             return false;
         }
-        boolean owesAck = current != null && mostUnreported() > 0;
-        if (owesAck && ++ticksOwingAck >= LATE_ACK_TICKS) {
-            answer();
-        }
         boolean waiting = isWaiting();
         if (heard || !waiting) {
             silence.reset();
             heard = !waiting;
+            closeSpare();
         } else {
             silence.advance(stepNanos);
-            if (current != null && current.reached && !current.proven) {
+            if (isOnlyReached(current) || isOnlyReached(spare)) {
                 silence.reached();
             }
             if (!membership.leased()) {
@@ -171,19 +179,29 @@ final class Peer implements Inbox.Sink {
             }
             pursue();
         }
-        if (!waiting && !owesAck) {
+        if (!waiting) {
             for (Outbox outbox : outboxes) {
                 outbox.trim();
             }
         }
-        return waiting || owesAck;
+        return waiting;
+    }
+
+    /** Returns whether the link needs further sweeps. */
+    boolean sweep() {
+        boolean open = any(Outbox::hasUnwatched);
+        if (open && !heardSinceSweep) {
+            watchAll();
+        }
+        heardSinceSweep = false;
+        return open;
     }
 
     void resumeDelivery() {
         for (Inbox inbox : inboxes) {
             inbox.resume();
         }
-        acknowledgeSoon();
+        acknowledgeIfMuch();
     }
 
     void drop() {
@@ -192,6 +210,7 @@ final class Peer implements Inbox.Sink {
         close(crossed);
         current = null;
         crossed = null;
+        closeSpare();
         cancelRedial();
     }
 
@@ -201,30 +220,49 @@ final class Peer implements Inbox.Sink {
     }
 
     private void pursue() {
-        if (current != null && silence.wantsNewConnection(current.proven)) {
-            close(current);
-            current = null;
-            links.flushLater(this);
+        Patience patience = links.patience();
+        if (current != null && silence.wantsNewConnection(current.proven && spare == null, patience)) {
+            closeSpare();
+            spare = dial();
+            silence.connectionChanged();
         }
-        if (silence.takeProbe(hasBacklog())) {
+        if (silence.takeProbe(any(Outbox::hasWatched), patience)) {
             mustProbe = true;
             links.flushLater(this);
         }
-        if (silence.takeComplaint()) {
+        if (silence.takeComplaint(patience)) {
             membership.complain(id);
         }
     }
 
-    private void dial() {
-        View view = membership.view();
-        View.Member member = view.member(id);
-        if (member != null) {
-            End end = new End(true);
-            end.connection = links.connect(member.address(), end);
-            end.connection.send(out ->
-                    out.i32(Wire.HELLO).varint(membership.self()).varint(id).varint(view.epoch()));
-            use(end);
+    /** Null if the view lacks the peer. */
+    private @Nullable End dial() {
+        View.Member member = membership.view().member(id);
+        if (member == null) {
+            return null;
         }
+        End end = new End(true);
+        end.connection = links.connect(member.address(), end);
+        return end;
+    }
+
+    private void greet(End dialled) {
+        long epoch = membership.view().epoch();
+        dialled.connection()
+                .send(out ->
+                        out.i32(Wire.HELLO).varint(membership.self()).varint(id).varint(epoch));
+        use(dialled);
+    }
+
+    private void useSpare() {
+        End end = Objects.requireNonNull(spare);
+        spare = null;
+        greet(end);
+    }
+
+    private void closeSpare() {
+        close(spare);
+        spare = null;
     }
 
     private void use(End end) {
@@ -234,6 +272,7 @@ final class Peer implements Inbox.Sink {
         }
         current = end;
         crossed = null;
+        closeSpare();
         cancelRedial();
         silence.connectionChanged();
         for (int lane = 0; lane < LANES.length; lane++) {
@@ -247,8 +286,9 @@ final class Peer implements Inbox.Sink {
 
     private void read(End end, In frame) {
         end.proven = true;
-        heard = true;
+        heardSinceSweep = true;
         redialNanos = FIRST_REDIAL_NANOS;
+        boolean isAnswer = frame.remaining() == 0;
         while (frame.remaining() > 0 && !dropped) {
             int entry = frame.u8();
             int lane = entry & Wire.LANE_MASK;
@@ -273,16 +313,24 @@ final class Peer implements Inbox.Sink {
                 default -> throw new IllegalStateException("incarnation " + id + " sent entry " + entry);
             }
         }
-        acknowledgeSoon();
+        // A link may be broken only towards the peer, whose own unwatched messages would never make it notice.
+        heard |= isAnswer || !any(Outbox::hasUnwatched);
+        acknowledgeIfMuch();
     }
 
     private void lost(End end) {
-        if (end == crossed) {
+        if (end == spare) {
+            spare = null;
+            membership.suspect(id);
+        } else if (end == crossed) {
             crossed = null;
         } else if (crossed != null) {
             use(crossed);
+        } else if (spare != null) {
+            useSpare();
         } else {
             current = null;
+            watchAll();
             redial = loop.schedule(redialNanos, () -> {
                 redial = null;
                 links.flushLater(this);
@@ -292,12 +340,18 @@ final class Peer implements Inbox.Sink {
         }
     }
 
-    private void acknowledgeSoon() {
-        long unreported = mostUnreported();
-        if (unreported >= PROMPT_ACK_BYTES) {
-            answer();
-        } else if (unreported > 0) {
-            links.watch(this);
+    private void watchAll() {
+        for (Outbox outbox : outboxes) {
+            outbox.watchAll();
+        }
+        links.watch(this);
+    }
+
+    private void acknowledgeIfMuch() {
+        for (Inbox inbox : inboxes) {
+            if (inbox.unreported() >= PROMPT_ACK_BYTES) {
+                answer();
+            }
         }
     }
 
@@ -306,21 +360,13 @@ final class Peer implements Inbox.Sink {
         links.flushLater(this);
     }
 
-    private long mostUnreported() {
-        long most = 0;
-        for (Inbox inbox : inboxes) {
-            most = Math.max(most, inbox.unreported());
-        }
-        return most;
-    }
-
     private boolean isWaiting() {
-        return expected > 0 || hasBacklog();
+        return expected > 0 || any(Outbox::hasWatched);
     }
 
-    private boolean hasBacklog() {
+    private boolean any(Predicate<Outbox> test) {
         for (Outbox outbox : outboxes) {
-            if (outbox.backlog() > 0) {
+            if (test.test(outbox)) {
                 return true;
             }
         }
@@ -334,13 +380,17 @@ final class Peer implements Inbox.Sink {
         }
     }
 
+    private static boolean isOnlyReached(@Nullable End end) {
+        return end != null && end.reached && !end.proven;
+    }
+
     private static void close(@Nullable End end) {
         if (end != null) {
             end.connection().close();
         }
     }
 
-    /** This end of one connection. One that is neither {@code current} nor {@code crossed} is closed, and so silent. */
+    /** This end of one connection. One that is not {@code current}, {@code crossed} or {@code spare} is closed, and so silent. */
     private final class End implements Network.Receiver {
         final boolean dialled;
         Network.@Nullable Connection connection;
@@ -362,6 +412,13 @@ final class Peer implements Inbox.Sink {
         @Override
         public void reached() {
             reached = true;
+        }
+
+        @Override
+        public void opened() {
+            if (this == spare) {
+                useSpare();
+            }
         }
 
         @Override

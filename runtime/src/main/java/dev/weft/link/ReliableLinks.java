@@ -19,6 +19,9 @@ public final class ReliableLinks implements Links {
     private static final Lane[] LANES = Lane.values();
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Unwatched messages are watched in the end, on a link that has had no frame for one whole round of this. */
+    private static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final int LARGEST_KEPT_BYTES = 1 << 20;
 
     private final Network network;
@@ -41,6 +44,8 @@ public final class ReliableLinks implements Links {
     private boolean batchEndAsked;
     private boolean ticking;
     private long lastTick;
+    private boolean sweeping;
+    private Patience patience;
 
     /** Becomes the network's acceptor and a listener of the membership. */
     public ReliableLinks(Network network, Loop loop, Membership membership) {
@@ -48,6 +53,7 @@ public final class ReliableLinks implements Links {
         this.loop = loop;
         this.membership = membership;
         try (var _ = loop.lock()) {
+            patience = Patience.among(membership.view().members().size());
             network.accept(connection -> new Arrival(this, connection));
             membership.listen(new Changes());
         }
@@ -55,6 +61,19 @@ public final class ReliableLinks implements Links {
 
     @Override
     public void send(long to, Lane lane, Writable message) {
+        send(to, lane, message, true);
+    }
+
+    @Override
+    public void sendUnwatched(long to, Lane lane, Writable message) {
+        boolean watchedAnyway = patience == Patience.FEW_MEMBERS;
+        send(to, lane, message, watchedAnyway);
+        if (!watchedAnyway) {
+            sweepLater();
+        }
+    }
+
+    private void send(long to, Lane lane, Writable message, boolean watchedMessage) {
         if (to == self() && to != 0) {
             Wire.writeMessage(toSelf, 0, message);
             toSelf.u8(lane.ordinal());
@@ -63,7 +82,7 @@ public final class ReliableLinks implements Links {
         }
         Peer peer = peerIfMember(to);
         if (peer != null) {
-            peer.outbox(lane).add(membership.view().epoch(), message);
+            peer.outbox(lane).add(membership.view().epoch(), message, watchedMessage);
             flushLater(peer);
         }
     }
@@ -92,6 +111,16 @@ public final class ReliableLinks implements Links {
     public long silenceNanos(long id) {
         Peer peer = peers.get(id);
         return peer == null ? 0 : peer.silenceNanos();
+    }
+
+    @Override
+    public long overdueNanos(long id) {
+        Peer peer = peers.get(id);
+        return peer == null ? 0 : peer.overdueNanos();
+    }
+
+    Patience patience() {
+        return patience;
     }
 
     Network.Connection connect(Address address, Network.Receiver receiver) {
@@ -232,6 +261,22 @@ public final class ReliableLinks implements Links {
         }
     }
 
+    private void sweepLater() {
+        if (!sweeping) {
+            sweeping = true;
+            loop.schedule(SWEEP_NANOS, this::sweep);
+        }
+    }
+
+    private void sweep() {
+        sweeping = false;
+        for (Peer peer : peers.values()) {
+            if (peer.sweep()) {
+                sweepLater();
+            }
+        }
+    }
+
     private void dropAll() {
         peers.values().forEach(Peer::drop);
         peers.clear();
@@ -240,7 +285,13 @@ public final class ReliableLinks implements Links {
 
     private final class Changes implements Membership.Listener {
         @Override
+        public void joined() {
+            patience = Patience.among(membership.view().members().size());
+        }
+
+        @Override
         public void viewChanged(View before, View now) {
+            patience = Patience.among(now.members().size());
             for (Peer peer : new ArrayList<>(peers.values())) {
                 if (now.epoch() >= peer.memberAtEpoch && now.member(peer.id) == null) {
                     peers.remove(peer.id);

@@ -7,19 +7,13 @@ package dev.weft.link;
 final class Silence {
     private static final long MILLI = 1_000_000;
 
-    /** An acknowledgement is overdue by then. */
+    /** Acknowledgements only ride on other frames, so this asks for one. */
     private static final long PROBE_UNACKNOWLEDGED_NANOS = 250 * MILLI;
-
-    /** An answer may rightly take for ever, and at scale most links await one, so these are probed seldom. */
-    private static final long PROBE_UNANSWERED_NANOS = 750 * MILLI;
 
     private static final long REPEAT_NANOS = 250 * MILLI;
 
     /** By then TCP is backing off, and a new connection would get through sooner. */
     private static final long REPLACE_AFTER_PROBE_NANOS = 750 * MILLI;
-
-    /** A connection that has yet to be heard from may be in a slow handshake, which starting again would not help. */
-    private static final long REPLACE_UNPROVEN_NANOS = 1_500 * MILLI;
 
     private static final long COMPLAIN_NANOS = 2_000 * MILLI;
 
@@ -38,6 +32,8 @@ final class Silence {
     private long nanos;
     private long pausedNanos;
     private boolean probing;
+    private long firstProbe;
+    private long owedSince;
     private long lastProbe;
     private long lastComplaint;
 
@@ -75,26 +71,36 @@ final class Silence {
         return !probing ? 0 : nanos < SURE_NANOS ? nanos : nanos + pausedNanos;
     }
 
-    boolean takeProbe(boolean unacknowledged) {
-        long first = unacknowledged ? PROBE_UNACKNOWLEDGED_NANOS : PROBE_UNANSWERED_NANOS;
+    /** Since the peer has had a reason to speak: a watched message, or else the first probe. */
+    long overdueNanos() {
+        return probing ? nanos - owedSince : 0;
+    }
+
+    boolean takeProbe(boolean unacknowledged, Patience patience) {
+        long first = unacknowledged ? PROBE_UNACKNOWLEDGED_NANOS : patience.unansweredNanos;
         if (nanos < (probing ? lastProbe + REPEAT_NANOS : first)) {
             return false;
         }
-        probing = true;
+        if (!probing) {
+            probing = true;
+            firstProbe = nanos;
+            owedSince = unacknowledged ? nanos - first : nanos;
+        }
         lastProbe = nanos;
         return true;
     }
 
-    boolean wantsNewConnection(boolean proven) {
-        return connectionNanos >= allowance + (proven ? REPLACE_AFTER_PROBE_NANOS : REPLACE_UNPROVEN_NANOS);
+    boolean wantsNewConnection(boolean proven, Patience patience) {
+        return connectionNanos >= allowance + (proven ? REPLACE_AFTER_PROBE_NANOS : patience.unprovenNanos);
     }
 
     void putOffComplaint() {
         lastComplaint = nanos + COMPLAIN_NANOS - REPEAT_NANOS;
     }
 
-    boolean takeComplaint() {
-        if (nanos < Math.max(COMPLAIN_NANOS + allowance, lastComplaint + REPEAT_NANOS)) {
+    boolean takeComplaint(Patience patience) {
+        long due = Math.max(COMPLAIN_NANOS, firstProbe + patience.probedNanos) + allowance;
+        if (!probing || nanos < Math.max(due, lastComplaint + REPEAT_NANOS)) {
             return false;
         }
         lastComplaint = nanos;

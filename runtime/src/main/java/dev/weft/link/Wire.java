@@ -8,7 +8,7 @@ import dev.weft.wire.Writable;
  *
  * <pre>
  * first frame, from the dialler:  HELLO (4 bytes), from, to, the dialler's epoch
- * every later frame, both ways:   entries, or none as the answer to a probe
+ * every later frame, both ways:   entries, or none: that answers a probe, and acknowledgements follow
  * entry:                          DATA + lane (1 byte), offset, length, bytes
  *                             or  ACK + lane (1 byte), offset
  *                             or  PROBE (1 byte)

@@ -4,19 +4,16 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.model.Address;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -40,9 +37,6 @@ public final class NettyNetwork implements Network {
     static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
 
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-
-    /** The kernel waits a second before it repeats a lost SYN. Fresh attempts notice a healed network sooner. */
-    private static final int[] CONNECT_ATTEMPT_MILLIS = {250, 250, 250, 250, 1_000, 2_000};
 
     private static final int MAX_UNPROVEN = 2_048;
     private static final int MAX_UNREAD_BYTES = 2 * FrameReader.MAX_FRAME_BYTES;
@@ -115,7 +109,7 @@ public final class NettyNetwork implements Network {
         NettyConnection connection = new NettyConnection(this, loop, receiver);
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
-            outgoing.onLoopThread(() -> dial(connection, new InetSocketAddress(literal, address.port()), 0));
+            outgoing.onLoopThread(() -> dial(connection, new InetSocketAddress(literal, address.port())));
         } else {
             resolver.execute(() -> resolve(connection, address));
         }
@@ -160,31 +154,21 @@ public final class NettyNetwork implements Network {
             if (remote.isUnresolved()) {
                 connection.broke("the host name " + address.host() + " is unknown");
             } else {
-                dial(connection, remote, 0);
+                dial(connection, remote);
             }
         });
     }
 
-    private void dial(NettyConnection connection, InetSocketAddress remote, int attempt) {
+    private void dial(NettyConnection connection, InetSocketAddress remote) {
         if (connection.isClosed() || loop.sockets().isShuttingDown()) {
             return;
         }
-        ChannelFuture dialled = new Bootstrap()
-                .group(loop.sockets())
-                .channel(EpollSocketChannel.class)
-                .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_ATTEMPT_MILLIS[attempt])
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(remote);
+        Future<Channel> dialled = Dial.start(loop.sockets(), remote, connection::isClosed);
         dialled.addListener(_ -> {
-            Throwable cause = dialled.cause();
-            if (cause == null) {
-                open(dialled.channel(), connection, true);
-            } else if (cause instanceof ConnectTimeoutException && attempt + 1 < CONNECT_ATTEMPT_MILLIS.length) {
-                dial(connection, remote, attempt + 1);
+            if (dialled.isSuccess()) {
+                open(dialled.getNow(), connection, true);
             } else {
-                // A channel that could not even be made, for want of descriptors, reports on another thread.
-                outgoing.onLoopThread(() -> connection.broke(describe(cause)));
+                connection.broke(describe(dialled.cause()));
             }
         });
     }

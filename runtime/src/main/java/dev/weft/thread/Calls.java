@@ -131,7 +131,9 @@ final class Calls {
 
     private void sendHead(Strand strand, long to, Message message) {
         site.send(to, message);
-        site.ledger.gossip(to);
+        if (site.causality.depsTravel()) {
+            site.ledger.gossip(to);
+        }
         if (strand.isUrgent()) {
             site.loop.expectUrgent();
         }
@@ -277,9 +279,8 @@ final class Calls {
     void tick() {
         outstanding.values().removeIf((int count) -> count == 0);
         for (long callee : outstanding.keySet().toLongArray()) {
-            long silence = site.links.silenceNanos(callee);
-            site.deadlines.waited(silence);
-            if (silence > Limits.PATIENCE_NANOS) {
+            site.deadlines.waited(site.links.overdueNanos(callee));
+            if (site.links.silenceNanos(callee) > Limits.PATIENCE_NANOS) {
                 String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over 4 s";
                 for (Strand strand : List.copyOf(site.strands.values())) {
                     for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {

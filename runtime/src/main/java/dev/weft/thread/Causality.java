@@ -38,6 +38,10 @@ final class Causality {
         depsStayHome = view.members().stream().filter(View.Member::isNode).count() > MOST_NODES_FOR_TRAVEL;
     }
 
+    boolean depsTravel() {
+        return !depsStayHome;
+    }
+
     /**
      * In a large cluster, a head waits for what it has seen before it goes to another member. It has let go of its lock
      * already, and takes on nothing new meanwhile. Returns whether it may have waited.

@@ -143,8 +143,13 @@ final class Site {
     }
 
     void send(long to, Links.Lane lane, Message message) {
-        if (expelled == null) {
-            links.send(to, lane, message);
+        if (expelled != null) {
+            return;
+        }
+        switch (message) {
+            // The caller watches the link of an outstanding call, and a late interrupt is sent by other ways.
+            case Call _, Return _, Underway _, Interrupt _, Overloaded _ -> links.sendUnwatched(to, lane, message);
+            default -> links.send(to, lane, message);
         }
     }
 

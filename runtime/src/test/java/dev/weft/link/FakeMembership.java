@@ -30,6 +30,10 @@ final class FakeMembership extends InertMembership {
                 new Class<?>[] {View.class},
                 (_, method, args) -> switch (method.getName()) {
                     case "epoch" -> epoch;
+                    case "members" ->
+                        members.keySet().stream()
+                                .map(id -> new Entry(id, members.get(id)))
+                                .toList();
                     case "member" ->
                         members.containsKey(args[0]) ? new Entry((long) args[0], members.get(args[0])) : null;
                     default -> throw new UnsupportedOperationException(method.getName());

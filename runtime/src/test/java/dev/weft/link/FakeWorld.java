@@ -26,6 +26,15 @@ final class FakeWorld implements ThreadlessLoop {
 
     long bytesSent;
 
+    /** Added to each trip, one way. */
+    long delayMillis;
+
+    /** Like {@link #cut}, for what the member at this port sends. */
+    int mutedPort;
+
+    /** The moments at which an end has sent: frames of one moment would share a packet. */
+    long packets;
+
     private final Random random;
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
@@ -73,15 +82,18 @@ final class FakeWorld implements ThreadlessLoop {
         return new Network() {
             @Override
             public Connection connect(Address address, Receiver receiver) {
-                End near = new End();
-                End far = new End();
+                End near = new End(port);
+                End far = new End(address.port());
                 near.other = far;
                 far.other = near;
                 near.receiver = receiver;
                 if (hostsAccept) {
                     execute(receiver::reached);
                 }
-                near.transmit(() -> far.receiver = acceptors.get(address.port()).apply(far));
+                near.transmit(() -> {
+                    far.transmit(receiver::opened);
+                    far.receiver = acceptors.get(address.port()).apply(far);
+                });
                 return near;
             }
 
@@ -118,8 +130,11 @@ final class FakeWorld implements ThreadlessLoop {
         private boolean open = true;
         private boolean silent;
         private long lastArrival;
+        private long lastSend = -1;
+        private final int port;
 
-        End() {
+        End(int port) {
+            this.port = port;
             ends.add(this);
         }
 
@@ -127,6 +142,8 @@ final class FakeWorld implements ThreadlessLoop {
         public void send(byte[] frame, int offset, int length) {
             if (open) {
                 bytesSent += length;
+                packets += lastSend == now ? 0 : 1;
+                lastSend = now;
                 byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
                 transmit(() -> other.receiver.received(new In(copy)));
             }
@@ -146,9 +163,9 @@ final class FakeWorld implements ThreadlessLoop {
         }
 
         private void transmit(Runnable arrival) {
-            lastArrival = Math.max(lastArrival, now + 1 + random.nextInt(2_000_000));
+            lastArrival = Math.max(lastArrival, now + 1 + delayMillis * 1_000_000 + random.nextInt(2_000_000));
             schedule(lastArrival - now, () -> {
-                silent |= cut;
+                silent |= cut || port == mutedPort;
                 if (!silent && other.open) {
                     arrival.run();
                 }

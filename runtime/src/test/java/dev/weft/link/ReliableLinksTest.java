@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReliableLinksTest {
     private static final Map<Long, Address> BOTH = Map.of(1L, new Address("fake", 1), 2L, new Address("fake", 2));
@@ -20,15 +22,19 @@ class ReliableLinksTest {
     private final Side a = new Side(world, 1);
     private final Side b = new Side(world, 2);
 
-    @Test
-    void resetsAndCutsLoseAndDoubleNothing() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 100})
+    void resetsAndCutsLoseAndDoubleNothing(int members) {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             FakeWorld faulty = new FakeWorld(random);
             List<Side> sides = List.of(new Side(faulty, 1), new Side(faulty, 2));
+            sides.forEach(side -> side.joinClusterOf(members));
             for (int step = 0; step < 400; step++) {
                 int size = random.nextInt(60) == 0 ? random.nextInt(600_000) : random.nextInt(200);
-                sides.get(random.nextInt(2)).send(1 + random.nextInt(2), Lane.values()[random.nextInt(5)], size);
+                Side side = sides.get(random.nextInt(2));
+                side.watched = random.nextBoolean();
+                side.send(1 + random.nextInt(2), Lane.values()[random.nextInt(5)], size);
                 switch (random.nextInt(60)) {
                     case 0, 1, 2 -> faulty.resetAll();
                     case 3 -> faulty.cut = true;
@@ -38,7 +44,7 @@ class ReliableLinksTest {
                 }
             }
             faulty.cut = false;
-            faulty.runMillis(4_000);
+            faulty.runMillis(members == 2 ? 4_000 : 25_000);
             for (Side from : sides) {
                 for (Side to : sides) {
                     for (Lane lane : Lane.values()) {
@@ -118,6 +124,81 @@ class ReliableLinksTest {
         world.runMillis(1_200);
         assertThat(b.received(1, Lane.THREADS)).hasSize(2);
         assertThat(a.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void aSlowConnectionIsKeptAndNobodyIsAccused() {
+        a.links.expect(2, 1);
+        world.runMillis(500);
+        world.delayMillis = 550;
+        for (int i = 0; i < 10; i++) {
+            a.send(2, Lane.THREADS, 1);
+            world.runMillis(3_000);
+        }
+        assertThat(b.received(1, Lane.THREADS)).hasSize(10);
+        assertThat(a.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void amongManyMembersACallCostsTwoPacketsAndTwoMoreForEachTwoSecondsOfWaiting() {
+        beAmongMany();
+        long before = world.packets;
+        a.links.expect(2, 1);
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(3_900);
+        b.send(1, Lane.THREADS, 1);
+        world.runMillis(5);
+        a.links.expect(2, -1);
+        world.runMillis(5_000);
+        assertThat(world.packets - before).isEqualTo(4);
+    }
+
+    @Test
+    void aRoutineProbeIsNotOverdue() {
+        beAmongMany();
+        world.delayMillis = 100;
+        a.links.expect(2, 1);
+        for (int i = 0; i < 1_000; i++) {
+            world.runMillis(10);
+            assertThat(a.links.overdueNanos(2)).isLessThanOrEqualTo(250_000_000);
+        }
+    }
+
+    @Test
+    void amongManyMembersALinkThatIsDownForThreeSecondsIsNotComplainedOf() {
+        beAmongMany();
+        a.watched = true;
+        world.cut = true;
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(3_200);
+        assertThat(a.membership.complaints).isEmpty();
+        world.runMillis(200);
+        assertThat(a.membership.complaints).containsExactly(2L);
+    }
+
+    @Test
+    void aCallOverALinkThatIsBrokenOneWayMeetsSilenceThoughThePeerSpeaks() {
+        beAmongMany();
+        world.mutedPort = 1;
+        a.links.expect(2, 1);
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(1_900);
+        b.send(1, Lane.THREADS, 1);
+        world.runMillis(2_200);
+        assertThat(a.received(2, Lane.THREADS)).hasSize(1);
+        assertThat(a.links.silenceNanos(2)).isGreaterThanOrEqualTo(4_000_000_000L);
+        world.runMillis(1_000);
+        assertThat(a.membership.complaints).contains(2L);
+    }
+
+    /** Leaves a connection open, and has both sides send unwatched. */
+    private void beAmongMany() {
+        a.send(2, Lane.URGENT, 1);
+        world.runMillis(1_000);
+        for (Side side : List.of(a, b)) {
+            side.joinClusterOf(100);
+            side.watched = false;
+        }
     }
 
     @Test
@@ -214,6 +295,7 @@ class ReliableLinksTest {
         final Map<String, List<Integer>> log = new HashMap<>();
         private final Map<String, List<Integer>> sendLog = new HashMap<>();
         private final Random contents;
+        boolean watched = true;
 
         Side(FakeWorld world, int id) {
             this.id = id;
@@ -229,7 +311,19 @@ class ReliableLinksTest {
             byte[] bytes = new byte[size];
             contents.nextBytes(bytes);
             sent(to, lane).add(Arrays.hashCode(bytes));
-            links.send(to, lane, out -> out.raw(bytes, 0, size));
+            if (watched) {
+                links.send(to, lane, out -> out.raw(bytes, 0, size));
+            } else {
+                links.sendUnwatched(to, lane, out -> out.raw(bytes, 0, size));
+            }
+        }
+
+        void joinClusterOf(int size) {
+            Map<Long, Address> members = new HashMap<>();
+            for (int member = 1; member <= size; member++) {
+                members.put((long) member, new Address("fake", member));
+            }
+            membership.apply(2, members);
         }
 
         List<Integer> sent(long to, Lane lane) {

@@ -1,0 +1,34 @@
+package dev.weft.link;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How long a link waits, by the size of the cluster. A few members keep their links busy, so watching them closely is
+ * free. Among many, most links carry a message every few seconds, and each probe costs three packets of its own. They
+ * also have so many links that some are always in a short outage.
+ */
+enum Patience {
+    FEW_MEMBERS(750, 1_250, 1_500),
+    MANY_MEMBERS(2_000, 3_000, 3_000);
+
+    private static final int MOST_THAT_ARE_FEW = 32;
+
+    /** Until a probe, when only an answer is awaited. What is left of a caller's 4 s is the peer's time to respond. */
+    final long unansweredNanos;
+
+    /** The least time from the first probe to a complaint. */
+    final long probedNanos;
+
+    /** For a new connection, which may be in a slow handshake that starting again would not help. */
+    final long unprovenNanos;
+
+    Patience(long unansweredMillis, long probedMillis, long unprovenMillis) {
+        unansweredNanos = TimeUnit.MILLISECONDS.toNanos(unansweredMillis);
+        probedNanos = TimeUnit.MILLISECONDS.toNanos(probedMillis);
+        unprovenNanos = TimeUnit.MILLISECONDS.toNanos(unprovenMillis);
+    }
+
+    static Patience among(int members) {
+        return members > MOST_THAT_ARE_FEW ? MANY_MEMBERS : FEW_MEMBERS;
+    }
+}

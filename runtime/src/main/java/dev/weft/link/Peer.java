@@ -165,7 +165,7 @@ final class Peer implements Inbox.Sink {
         }
         boolean waiting = isWaiting();
         if (heard || !waiting) {
-            silence.reset();
+            silence.reset(waiting ? stepNanos : 0);
             heard = !waiting;
             closeSpare();
         } else {

@@ -31,6 +31,10 @@ final class Silence {
     private long allowance;
     private long nanos;
     private long pausedNanos;
+
+    /** The pause that the last tick ended, if any. */
+    private long lastPauseNanos;
+
     private boolean probing;
     private long firstProbe;
     private long owedSince;
@@ -40,8 +44,15 @@ final class Silence {
     /** Since the present connection was first probed or was opened, whichever is later. */
     private long connectionNanos;
 
-    void reset() {
-        pausedNanos = 0;
+    /**
+     * What is read around the end of a pause may be as old as the pause, which therefore still counts.
+     *
+     * @param elapsed since the last tick, or 0 if nothing is awaited
+     */
+    void reset(long elapsed) {
+        long pause = Math.max(0, elapsed - LONGEST_STEP_NANOS);
+        pausedNanos = elapsed == 0 ? 0 : lastPauseNanos + pause;
+        lastPauseNanos = pause;
         allowance = 0;
         nanos = 0;
         probing = false;
@@ -59,7 +70,8 @@ final class Silence {
 
     void advance(long elapsed) {
         long step = Math.min(elapsed, LONGEST_STEP_NANOS);
-        pausedNanos += elapsed - step;
+        lastPauseNanos = elapsed - step;
+        pausedNanos += lastPauseNanos;
         nanos += step;
         if (probing) {
             connectionNanos += step;
@@ -68,7 +80,8 @@ final class Silence {
 
     /** Callers have waited through a pause too. It counts once the peer has had time to answer besides. */
     long probedNanos() {
-        return !probing ? 0 : nanos < SURE_NANOS ? nanos : nanos + pausedNanos;
+        boolean sure = nanos >= Math.max(SURE_NANOS, firstProbe + 2 * REPEAT_NANOS);
+        return !probing ? 0 : sure ? nanos + pausedNanos : nanos;
     }
 
     /** Since the peer has had a reason to speak: a watched message, or else the first probe. */

@@ -26,6 +26,11 @@ overwrite that had been synced survived it and one that had not was gone. SIGKIL
   must queue for a monitor to return from `wait`, looks late though its status was set in time: up to 4 s. Heads now have a
   monitor to themselves and are warmed up first.
 
+- It never tested overlapping saves. Each visit asked a helper class for its write's ID. That class is not woven, so the
+  call made every cell wait for its saves, and the mutant that undoes nothing passed. The guess was that too few records
+  were lost, and a fault that loses more (`lost-tail`) changed nothing until the helper call went. Six of them then gave
+  35 violations with the mutant, and ten gave none without it.
+
 Two changes made after failed runs went too far, and a review took them back:
 
 - Interrupts to a travelling head were timed by the call's return, or for `Thread.interrupt` not at all, so one that was

@@ -42,3 +42,17 @@ of which 100 are the gap between epochs.
 
 Taking out the lease wait fails three of the fake-clock tests. Taking out a restarted controller's assumption that it
 has just granted everybody fails one.
+
+## A lease that has been given up
+
+A member evicted for a broken link hears of it at once and stops, but the barrier still waited 2.75 s from its last grant.
+Its shards and locks stood still for about 5 s after the cut. Its next request to join names a later attempt, which proves that the
+lease is over, so each controller now waits only 250 ms from that. It needs no new message. Joins go to the controllers in
+turn, so the barrier ends within about a second of the eviction.
+
+## An interrupt to an evicted origin
+
+It used to return at the eviction. Simulation seed 37597 then had the thread succeed without it, on an origin that a new era
+had dropped while its lease ran. A timer of one lease at the interrupter would be unsound, since a controller that lags may
+still grant. Carrying each controller's knowledge of leases in its grants would answer sooner when threads are stuck. Waiting
+for the stable epoch needs nothing new, and only a thread that has no part on a live member waits for it.

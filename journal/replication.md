@@ -45,3 +45,21 @@ Seeds out of 1,000 that failed with one rule taken out:
 With 32,000 shards the map takes 825 KB, and a machine's loss under 10 KB of changes. At first each event scanned every shard and each
 commit recounted all loads. An index by node cut evicting all nodes from 2.6 s to 0.11 s, and a commit from about 25 ms to about 14 ms
 (single runs on a busy machine). A commit still looks at every shard, so 4,000 rejoins with a commit each take 15 s.
+
+## The last writes of a lone node
+
+A cluster of one node tells the controllers how far it has saved about every 0.1 s, and refuses a disk that is behind that.
+A disk that lacks only later writes is accepted. No check of the disk can close that gap: it is byte for byte the disk of
+a node that crashed a moment earlier. Something outside must hear of each write before it is acknowledged.
+
+That was tried, by calling a record saved only once the controllers had committed its stamp. One run each, with one client
+incrementing counters, on 6 vCPUs of a busy machine:
+
+| | one thread: p50, p99 | 64 threads, writes a second |
+| --- | --- | --- |
+| as built | 0.95 ms, 5.7 ms | 20,000 |
+| the controllers witness each save | 6.9 ms, 10.9 ms | 4,700 |
+
+Every election would stop all writes too. And it would save nothing: the writes are gone with the only disk, and the node
+could only refuse to serve. A witness in the controllers' memory would be faster, but a lone node usually shares their
+machine, so the crash that costs its disk takes that memory too. It was dropped; a second node closes the gap.

@@ -24,6 +24,43 @@ object then took up to 10.6 s and returned. It now asks for evidence that applic
 An independent check saw 6.8 s under short pauses. A node that thawed just as it was evicted got one more grant, so the
 barrier waited a further 2.75 s, and the next pause struck the threads that were still queued.
 
+## Short pauses, again and again
+
+The simulation timed only threads with a frame on a lost process, from the latest fault. With repeated pauses added, and
+probes timed from their start, 31 of 10,000 seeds failed; in some of them the probe had also counted a wait in `Weft.start`.
+There were three real causes.
+
+| cause | fix |
+| --- | --- |
+| A call that left before the first sign of trouble was not timed, and each brief thaw restarted its callee's 4 s of silence | at the first sign, calls of the last 1.5 s are timed too |
+| A callee held a call for want of an owner or a save, which its caller could not see | the callee tells it |
+| A call within a node was never timed: 3 s for its shard, then 4 s for its save | it is timed like any other |
+
+The first two left 21 late probes in 20,000 seeds, and the third none. Timing all outstanding calls at the first sign was
+weighed and not built: a call that has slept for 3 s would fail at a pause of 1 s. Asking about every call that lasts a
+second would about double the messages at `peak`.
+
+Seed 65480 was blamed on silence being counted in running time, but pauses did count. The thawed caller read bytes that
+its callee had sent before it died, and took them for a sign of life.
+
+Deadlines could also fail healthy calls: those that waited for another thread's busy constructor, those in a long ready
+queue, and those whose reply had arrived. A queue is now an excuse, but not for a call that a fault has already delayed or
+on a node that has just joined, or the 7.5 s after a power cut would be back.
+
+## An interrupter that has seen an unsaved write
+
+It waits for that write's fate before it sends, for up to 4 s if the write's node is failing. Three ways round were
+weighed, and none was built.
+
+| option | why not |
+| --- | --- |
+| Send at once | The interrupt shows the outside that the interrupter went on past a release that may yet be lost. If it is lost the interrupter fails, and an interrupt cannot be taken back |
+| Send the dependencies with it, for the head to take on | The head then waits for the same write before anything outside can see the interrupt. If the write is lost, an untouched thread fails too |
+| Ask the backups, not the failing primary | It helps only if the record has reached both. Otherwise its fate is open until the failover, which must wait out a lease |
+
+The wait belongs to the release: with the lock held until the save, the thread would have stood there for as long before
+it called `interrupt`. A client never waits in this way, since it sees only saved writes.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

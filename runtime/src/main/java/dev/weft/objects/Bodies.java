@@ -135,6 +135,16 @@ final class Bodies implements Application {
     }
 
     @Override
+    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field) {
+        return values.merge(body, base, before, field);
+    }
+
+    @Override
+    public String fieldNames(Object body, long fields) {
+        return values.fieldNames(body, fields);
+    }
+
+    @Override
     public long concurrentFields(Object body) {
         return values.concurrentFields(body);
     }

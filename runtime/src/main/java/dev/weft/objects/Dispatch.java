@@ -64,7 +64,7 @@ final class Dispatch {
     boolean save(Identity target, long fields) {
         return target.mayBeLive()
                 && enter(target, frame -> {
-                            frame.alias(fields);
+                            threads.changedEarlier(frame, fields);
                             frame.doubt();
                             return null;
                         })

@@ -33,6 +33,8 @@ public final class Hooks {
     // Linked here, since compiled code that reaches an unlinked lambda is thrown away, in every thread parked in it.
     private static final Consumer<Threads> POLL = Threads::poll;
     private static final Consumer<Threads> POLL_IN_HANDLER = Threads::pollInHandler;
+    private static final Consumer<Threads> PAUSING = Threads::pausing;
+    private static final Consumer<Threads> PAUSED = Threads::paused;
 
     static {
         PLAIN.written = -1;
@@ -364,7 +366,17 @@ public final class Hooks {
         }
     }
 
-    /** After a call that may have blocked in the JDK, for so long that the process has lost its lease. */
+    /** Before a call that may block in the JDK. */
+    public static void pausing() {
+        tell(PAUSING);
+    }
+
+    /** After that call, which may have blocked for so long that the process has lost its lease. */
+    public static void paused() {
+        tell(PAUSED);
+    }
+
+    /** As {@link #paused}, where nothing came before. */
     public static void woke() {
         tell(POLL);
     }

@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the thread runtime needs of application code; requests, replies and state are only bytes to it. Called on the
@@ -35,6 +36,19 @@ public interface Application {
 
     /** The state {@code base}, with these fields as the body has them now. */
     byte[] saveFields(Object body, byte[] base, long fields);
+
+    /**
+     * The state {@code base}, with what has happened to one field since the state {@code before}. Null if that cannot be
+     * told from the field's earlier changes.
+     */
+    default byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field) {
+        return null;
+    }
+
+    /** For an error's message. */
+    default String fieldNames(Object body, long fields) {
+        return "a field";
+    }
 
     /** The fields that hold something made for use without a lock, such as an atomic or a concurrent collection. */
     long concurrentFields(Object body);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A shared object while it is in use, or kept in the heap, on its owner: its body, its monitor and its last save. */
@@ -90,6 +91,19 @@ final class Cell {
     /** Fields touched by frames that the holder has left since it took the monitor. */
     long heldTouched;
 
+    /** Counts the releases that saved, and the times that a holder began to run in the object; see {@link Overlap}. */
+    int releases;
+
+    int holderActivations;
+
+    /** The number of the last release that a call has waited for, and since when; see {@link UnlockedWrites}. */
+    int awaitedRelease;
+
+    long releaseAwaitedSinceNanos;
+
+    /** A paused frame may have changes that it has not saved. */
+    boolean saveBeforeHold;
+
     /** The holder was woken by a notify, which must pass on if it dies before releasing. */
     boolean holderNotified;
 
@@ -159,6 +173,9 @@ final class Cell {
     }
 
     void activate(Strand strand) {
+        if (strand == holder) {
+            holderActivations++;
+        }
         strand.nextActive = active;
         if (active != null) {
             active.previousActive = strand;
@@ -188,6 +205,17 @@ final class Cell {
             }
         }
         return touched;
+    }
+
+    /** The union of these fields over the frames of living threads, but for one. Takes the lock. */
+    long ofLiving(Site site, @Nullable Strand except, ToLongFunction<Frame> fields) {
+        long union = 0;
+        try (var _ = site.loop.lock()) {
+            for (Frame frame = frames; frame != null; frame = frame.next) {
+                union |= frame.strand != except && frame.strand.death == null ? fields.applyAsLong(frame) : 0;
+            }
+        }
+        return union;
     }
 
     boolean hasWaiters() {

@@ -44,8 +44,12 @@ public final class Frame {
     /** The call has waited for all that it and its object had seen. */
     boolean exposed;
 
-    /** The whole state at entry, kept if another thread then had unreleased writes; see {@link Saves}. */
-    byte @Nullable [] before;
+    /** Null unless the call has run beside another thread's unreleased writes. */
+    @Nullable
+    Overlap overlap;
+
+    /** It runs a lambda or inner object of the body for another thread, and is no call. */
+    boolean visiting;
 
     /** The cell's other frames. */
     @Nullable
@@ -156,6 +160,5 @@ public final class Frame {
         written = 0;
         reached = 0;
         filled = 0;
-        before = null;
     }
 }

@@ -81,6 +81,7 @@ final class Operations {
     /** The body is made first: a constructor may take the monitor, so nobody who holds it may wait for one. */
     private void enter(Strand strand, Cell cell) {
         make(strand, cell, () -> {});
+        site.saves.unlocked.beforeHold(strand, cell);
         site.monitors.enter(strand, cell);
     }
 
@@ -89,11 +90,11 @@ final class Operations {
         make(strand, cell, () -> cell.push(strand));
         Frame frame = Objects.requireNonNull(strand.frame);
         try {
-            site.saves.entered(frame);
+            site.saves.unlocked.entered(frame);
             try {
                 return code.apply(frame);
             } finally {
-                site.saves.returning(frame);
+                site.saves.unlocked.returning(frame);
             }
         } finally {
             leave(frame);

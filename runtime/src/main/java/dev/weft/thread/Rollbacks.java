@@ -79,21 +79,11 @@ final class Rollbacks {
             }
         };
         if (needsUndoing(cell, fields)) {
-            undo(cell, () -> fields & ~inUse(cell), () -> {}, _ -> forget.run());
+            // No monitor kept living threads out of a stained field, and putting it back would undo their writes too.
+            undo(cell, () -> fields & ~cell.ofLiving(site, null, Frame::touched), () -> {}, _ -> forget.run());
         } else {
             forget.run();
         }
-    }
-
-    /** No monitor kept living threads out of a stained field, and putting it back would undo their writes too. */
-    private long inUse(Cell cell) {
-        long fields = 0;
-        try (var _ = site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                fields |= frame.strand.death == null ? frame.touched() : 0;
-            }
-        }
-        return fields;
     }
 
     private void freeMonitor(Strand strand, Cell cell) {

@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.RefusedError;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -8,23 +7,21 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides what to save and when, and undoes what must not be saved.
- *
- * <p>A release saves the whole state. So does a call that wrote without the monitor, unless another thread has
- * unreleased writes: then only the call's own fields go on top of the last saved state.
- */
+/** Writes an object's state to its log, and undoes what must not be saved. A release saves the whole state. */
 final class Saves {
     static final long ALL = -1L;
 
     /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
     private static final int LARGE_BYTES = 16 * 1024;
 
+    final UnlockedWrites unlocked;
+
     private final Site site;
     private boolean congested;
 
     Saves(Site site) {
         this.site = site;
+        this.unlocked = new UnlockedWrites(site, this);
     }
 
     /** The holder leaves the monitor, or waits. */
@@ -38,103 +35,6 @@ final class Saves {
                 }
             }
         }
-    }
-
-    /** A call that starts beside unreleased writes notes the state, to tell later what it changed itself. */
-    void entered(Frame frame) {
-        Cell cell = frame.cell;
-        if (cell.holder == null
-                || cell.holder == frame.strand
-                || cell.saver == frame.strand
-                || unreleased(frame) == 0) {
-            return;
-        }
-        frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
-        try {
-            frame.before = Snapshots.frozen(frame.strand, cell, () -> site.app.save(frame.body()));
-        } catch (RefusedError e) {
-            frame.before = null; // the holder may put that right before it releases
-        } finally {
-            try (var _ = site.loop.lock()) {
-                Snapshots.unclaim(cell);
-            }
-        }
-    }
-
-    /** A call has come back to the innermost frame, whose local variables may lead into unreleased writes. */
-    void resumed(Strand strand) {
-        Frame frame = strand.frame;
-        if (frame != null && frame.aliased != 0 && strand.death == null && (unreleased(frame) & frame.aliased) != 0) {
-            entered(frame);
-        }
-    }
-
-    void returning(Frame frame) {
-        frame.takeBack();
-        if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
-            saveUnlocked(frame);
-        }
-    }
-
-    /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
-    void checkpoint(Strand strand) {
-        Frame frame = strand.frame;
-        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
-            saveUnlocked(frame);
-        }
-    }
-
-    /** A call is no release, so a change made only through an earlier read of a field may wait for the return. */
-    void calling(Strand strand) {
-        Frame frame = strand.frame;
-        if (frame != null && ((frame.written | frame.changed()) != 0 || frame.before != null)) {
-            checkpoint(strand);
-        }
-    }
-
-    private void saveUnlocked(Frame frame) {
-        Cell cell = frame.cell;
-        if (cell.history == null || frame.body != cell.body || cell.saver == frame.strand || cell.loading) {
-            return; // under construction, deleted, or called back from its own save or load
-        }
-        save(frame.strand, cell, body -> {
-            long others = unreleased(frame);
-            if (others == 0 && cell.stains == 0) {
-                return site.app.save(body);
-            }
-            // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
-            long own = others == 0 ? frame.touched() : ownFields(frame, others);
-            return site.app.saveFields(body, Objects.requireNonNull(cell.state()), own);
-        });
-        frame.markSaved();
-    }
-
-    /** The fields that the monitor's holder may have changed, and that this frame must not save. */
-    private long unreleased(Frame frame) {
-        Cell cell = frame.cell;
-        if (cell.holder == null) {
-            return 0;
-        }
-        try (var _ = site.loop.lock()) {
-            return cell.holder == null || cell.holder == frame.strand ? 0 : cell.touchedBy(cell.holder);
-        }
-    }
-
-    /** Of the fields that both sides reached, the frame owns those that changed during its call. */
-    private long ownFields(Frame frame, long others) {
-        long own = frame.written | (frame.marked() & ~others);
-        byte[] before = frame.before;
-        long both = (before == null ? frame.changed() : frame.marked()) & others & ~own;
-        if (before == null) {
-            return both == 0 ? own : own | (both & site.app.concurrentFields(frame.body()));
-        }
-        for (; both != 0; both &= both - 1) {
-            long field = Long.lowestOneBit(both);
-            if (!Arrays.equals(site.app.saveFields(frame.body(), before, field), before)) {
-                own |= field;
-            }
-        }
-        return own;
     }
 
     /** The first save, after the constructor. */
@@ -159,7 +59,7 @@ final class Saves {
     }
 
     /** If the state cannot be saved, the strand's changes are undone and the error goes on. */
-    private void save(Strand strand, Cell cell, Function<Object, byte[]> encoder) {
+    void save(Strand strand, Cell cell, Function<Object, byte[]> encoder) {
         strand.await(() -> Snapshots.claim(strand, cell));
         try {
             Object body = Objects.requireNonNull(cell.body);
@@ -181,6 +81,7 @@ final class Saves {
             }
             if (cell.holder == strand) {
                 cell.heldTouched = 0; // before the next saver looks, or it would leave these fields to this release
+                cell.releases++;
             }
         } finally {
             try (var _ = site.loop.lock()) {
@@ -294,33 +195,49 @@ final class Saves {
         if (body == null || state == null) {
             return;
         }
-        long replaced;
         try {
-            replaced = Snapshots.frozen(
-                    saver, cell, () -> site.app.restore(body, state, ~fields.getAsLong() | keptFor(cell, culprit)));
+            Snapshots.frozen(saver, cell, () -> {
+                long undone = fields.getAsLong() & ~keptFor(cell, culprit);
+                long overwritten = 0;
+                long pending = undone & cell.ofLiving(site, culprit, Saves::pending);
+                for (; pending != 0; pending &= pending - 1) {
+                    long field = Long.lowestOneBit(pending);
+                    overwritten |= unlocked.differs(body, state, field) ? field : 0;
+                }
+                failUsers(cell, culprit, site.app.restore(body, state, ~undone), overwritten);
+                return cell;
+            });
         } catch (RuntimeException | Error e) {
             try (var _ = site.loop.lock()) {
                 site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
             }
-            return;
         }
+    }
+
+    private void failUsers(Cell cell, Strand culprit, long replaced, long overwritten) {
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand != culprit && ((frame.touched() | frame.glanced) & replaced) != 0) {
+                if (frame.strand != culprit
+                        && (((frame.touched() | frame.glanced) & replaced) | (pending(frame) & overwritten)) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
                 }
             }
         }
     }
 
+    /** The fields whose contents the frame may have changed without the monitor, and that it has yet to save. */
+    private static long pending(Frame frame) {
+        Cell cell = frame.cell;
+        long unsure = frame.overlap == null ? 0 : frame.overlap.unsure(cell);
+        return cell.holder == frame.strand
+                ? 0
+                : frame.changed() | unsure | (frame.strand.activeIn == cell ? frame.aliased : 0);
+    }
+
     private long keptFor(Cell cell, Strand culprit) {
-        long kept = 0;
         try (var _ = site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand != culprit && frame.strand.death == null) {
-                    kept |= frame.written | (frame.strand == cell.holder ? frame.changed() : 0);
-                }
-            }
+            long kept = cell.ofLiving(
+                    site, culprit, frame -> frame.written | (frame.strand == cell.holder ? frame.changed() : 0));
             return cell.holder == null || cell.holder == culprit ? kept : kept | cell.heldTouched;
         }
     }

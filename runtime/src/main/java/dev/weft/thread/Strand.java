@@ -155,6 +155,10 @@ final class Strand implements Loop.Gate {
     Strand previousActive;
 
     volatile boolean mounted;
+
+    /** How often it has come onto a carrier; see {@link Overlap}. Published by {@link #mounted}. */
+    int mounts;
+
     private boolean blocked;
 
     /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
@@ -389,6 +393,7 @@ final class Strand implements Loop.Gate {
 
     @Override
     public boolean tryMount() {
+        mounts++;
         // Publish, then look: the freezer does the same in the other order, so one of the two sees the other.
         mounted = true;
         if (mustKeepOut()) {

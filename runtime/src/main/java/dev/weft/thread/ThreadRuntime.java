@@ -209,11 +209,16 @@ public final class ThreadRuntime implements Threads {
         }
     }
 
+    /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
     Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
+        if (op != Op.EXIT) {
+            strand.site.saves.unlocked.calling(strand);
+        }
         try {
             return strand.site.calls.perform(strand, op, ref, payload);
         } finally {
             strand.resume();
+            strand.site.saves.unlocked.resumed(strand);
         }
     }
 
@@ -228,9 +233,7 @@ public final class ThreadRuntime implements Threads {
         Strand strand = prepareCall(target);
         strand.depth++;
         try {
-            byte[] reply = perform(strand, Op.INVOKE, target, request).payload();
-            strand.site.saves.resumed(strand);
-            return reply;
+            return perform(strand, Op.INVOKE, target, request).payload();
         } finally {
             strand.depth--;
         }
@@ -242,7 +245,6 @@ public final class ThreadRuntime implements Threads {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         strand.checkAlive();
-        strand.site.saves.calling(strand);
         strand.site.operations.calling(strand);
         if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
@@ -268,7 +270,10 @@ public final class ThreadRuntime implements Threads {
             here.cells.use(cell);
         }
         try {
-            return here.operations.inFrame(strand, cell, code);
+            return here.operations.inFrame(strand, cell, frame -> {
+                frame.visiting = true;
+                return code.apply(frame);
+            });
         } finally {
             try {
                 here.loans.awaitStamp(strand, cell);
@@ -294,6 +299,7 @@ public final class ThreadRuntime implements Threads {
         }
         Cell own = strand.innermost(ref);
         if (own != null) {
+            strand.site.saves.unlocked.beforeHold(strand, own);
             strand.site.monitors.enter(strand, own);
             return;
         }
@@ -327,6 +333,14 @@ public final class ThreadRuntime implements Threads {
             }
             return;
         }
+        try {
+            strand.site.saves.unlocked.calling(strand);
+        } finally {
+            exitElsewhere(strand, ref); // even if that save is refused
+        }
+    }
+
+    private void exitElsewhere(Strand strand, Ref ref) {
         try {
             perform(strand, Op.EXIT, ref, Reply.EMPTY);
         } finally {
@@ -385,12 +399,34 @@ public final class ThreadRuntime implements Threads {
         Strand strand = strands.get();
         if (strand != null && strand.death == null) {
             try {
-                strand.site.saves.checkpoint(strand);
+                strand.site.saves.unlocked.checkpoint(strand);
                 strand.resume();
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(strand.death).thrown = false; // let it unlock; its next poll or call throws
             }
         }
+    }
+
+    @Override
+    public void pausing() {
+        Strand strand = strands.get();
+        if (strand != null) {
+            strand.site.saves.unlocked.pausing(strand);
+        }
+    }
+
+    @Override
+    public void paused() {
+        poll();
+        Strand strand = strands.get();
+        if (strand != null) {
+            strand.site.saves.unlocked.woke(strand);
+        }
+    }
+
+    @Override
+    public void changedEarlier(Frame frame, long fields) {
+        frame.strand.site.saves.unlocked.changedEarlier(frame, fields);
     }
 
     @Override

@@ -50,6 +50,19 @@ public interface Threads {
     /** Saves the innermost frame's writes now, as its return would: for the release of a lock that is not a monitor. */
     void checkpoint();
 
+    /** Comes before a call that may block in the JDK. */
+    default void pausing() {}
+
+    /** Comes after that call, and includes a {@link #poll}. */
+    default void paused() {
+        poll();
+    }
+
+    /** Has the frame's return save what was changed in these fields before the frame began. */
+    default void changedEarlier(Frame frame, long fields) {
+        frame.alias(fields);
+    }
+
     /** Keeps the calling Java thread as this logical thread's own here between calls, while the count is above 0. */
     void pin(int change);
 

@@ -75,6 +75,43 @@ final class FieldState {
         return saved;
     }
 
+    /** A body with the saved state and what has happened to these fields since {@code earlier}, or null if unclear. */
+    @Nullable
+    Object replay(FieldState earlier, long fields) {
+        long whole = 0;
+        for (BodyField field : all) {
+            if (!field.isIn(fields)) {
+                continue;
+            }
+            Object then = field.slot.get(saved);
+            Object before = field.slot.get(earlier.saved);
+            Object now = field.slot.get(body);
+            if (image(before).matches(image(now))) {
+                continue;
+            }
+            // Fields past the 62nd share a bit, and cannot be chosen one by one.
+            if (field.bit > 0 && (image(then).matches(image(before)) || JdkTypes.isVariable(now))) {
+                whole |= field.bit;
+                continue;
+            }
+            Merge merge = new Merge(kinds);
+            if (then == null || before == null || now == null || !merge.apply(then, before, now)) {
+                return null;
+            }
+            // Saved copies and live objects must not stand for one and the same part.
+            all.stream().filter(other -> other != field).forEach(other -> merge.left.add(other.slot.get(body)));
+            Set<Object> rest = identitySet();
+            rest.add(now);
+            rest.addAll(image(merge.left.stream().filter(value -> value != now).toArray())
+                    .objects());
+            if (image(merge.taken.toArray()).objects().stream()
+                    .anyMatch(part -> isMutable(part) && rest.contains(part))) {
+                return null;
+            }
+        }
+        return merge(whole);
+    }
+
     /** See {@link Values#restore}. */
     long restore(long keep) {
         for (int i = 0; i < savedObjects.size(); i++) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Values}. One instance serves one application. */
@@ -104,6 +105,21 @@ public final class ValueCodec implements Values {
     @Override
     public byte[] saveFields(Object body, byte[] base, long fields) {
         return save(new FieldState(kinds, bodyFields.get(body.getClass()), body, base).merge(fields));
+    }
+
+    @Override
+    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field) {
+        List<BodyField> all = bodyFields.get(body.getClass());
+        Object merged = new FieldState(kinds, all, body, base).replay(new FieldState(kinds, all, body, before), field);
+        return merged == null ? null : save(merged);
+    }
+
+    @Override
+    public String fieldNames(Object body, long fields) {
+        return bodyFields.get(body.getClass()).stream()
+                .filter(field -> field.isIn(fields))
+                .map(field -> body.getClass().getSimpleName() + "." + field.slot.field.getName())
+                .collect(Collectors.joining(" and "));
     }
 
     @Override

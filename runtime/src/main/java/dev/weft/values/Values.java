@@ -18,10 +18,14 @@ public interface Values {
     @Nullable
     Object[] read(In in);
 
-    /** See {@link dev.weft.thread.Application} for these four. */
+    /** See {@link dev.weft.thread.Application} for these six. */
     byte[] save(Object body);
 
     byte[] saveFields(Object body, byte[] base, long fields);
+
+    byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field);
+
+    String fieldNames(Object body, long fields);
 
     long concurrentFields(Object body);
 

@@ -92,6 +92,11 @@ final class CallSites {
                 && site.mayBeShared(index, 1)) {
             checkReflection(site, type);
         }
+        // Object.wait has a checkpoint of its own.
+        boolean pauses = blocks(owner, name) && !name.equals("wait");
+        if (pauses) {
+            site.hook("pausing");
+        }
         var substitution = Substitutions.find(site.owner.hierarchy, call.opcode(), owner, name, type);
         if (substitution != null) {
             substitution.call(site.code);
@@ -108,7 +113,7 @@ final class CallSites {
         }
         // A lock that has been taken must reach its try block, so nothing is thrown after lock().
         if (blocks(owner, name)) {
-            site.hook("woke");
+            site.hook(pauses ? "paused" : "woke");
         }
     }
 

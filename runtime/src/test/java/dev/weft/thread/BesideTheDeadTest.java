@@ -4,6 +4,7 @@ import static dev.weft.thread.LoneNode.COUNTER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.model.Ref;
 import dev.weft.thread.LoneNode.Counter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -89,6 +90,25 @@ class BesideTheDeadTest {
             change(frame, 7);
             node.method = read;
             node.threads.call(COUNTER, Reply.EMPTY);
+            ((Counter) frame.body()).value = 8;
+            return 0;
+        };
+        ended(node.call());
+
+        assertThat(node.written()).isEqualTo((byte) 8);
+        fence();
+        assertKept(8);
+    }
+
+    @Test
+    void oneMadeThroughALocalVariableAfterAnotherObjectsBlockIsSavedBesideADeadHolder() throws Exception {
+        Ref other = Ref.of("Counter", "other");
+        dieAfterReaching(true);
+        node.method = frame -> {
+            change(frame, 7);
+            node.threads.checkpoint();
+            node.threads.enter(other);
+            node.threads.exit(other);
             ((Counter) frame.body()).value = 8;
             return 0;
         };

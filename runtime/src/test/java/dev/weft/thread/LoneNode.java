@@ -159,6 +159,7 @@ final class LoneNode implements AutoCloseable {
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "saveFields" ->
                 ((Long) arguments[2] & 1) == 0 ? arguments[1] : new byte[] {((Counter) arguments[0]).value};
+            case "merge" -> new byte[] {((Counter) arguments[0]).value};
             case "concurrentFields" -> 0L;
             case "restore" -> {
                 if (restoreFails) {

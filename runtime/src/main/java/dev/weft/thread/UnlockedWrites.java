@@ -1,0 +1,278 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves what calls write without the object's monitor, and leaves out the holder's unreleased writes.
+ *
+ * <p>With no such writes, the whole state is saved. Otherwise the call's own fields go on top of the last saved state.
+ * In a field that both have reached, the call's change is what differs from the state that it noted, provided that the
+ * holder stood still meanwhile, and is merged element by element. A change that cannot be told apart so waits for the
+ * holder's release. The wait has a limit, since the holder may be waiting for this very call.
+ *
+ * <p>Invariant: when a frame notes the state, all that it has changed is saved, or is {@link Overlap#unsure}.
+ */
+final class UnlockedWrites {
+    private static final long PATIENCE_NANOS = 1_000 * Limits.MILLI;
+
+    private final Site site;
+    private final Saves saves;
+
+    UnlockedWrites(Site site, Saves saves) {
+        this.site = site;
+        this.saves = saves;
+    }
+
+    /** The frame begins, or goes on after a pause. Beside unreleased writes, it notes the state. */
+    void entered(Frame frame) {
+        Cell cell = frame.cell;
+        if (cell.holder == null || cell.holder == frame.strand || !maySave(frame) || unreleased(frame) == 0) {
+            return;
+        }
+        Overlap overlap = overlapOf(frame);
+        frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
+        try {
+            Snapshots.frozen(frame.strand, cell, () -> {
+                overlap.note(cell, encodeIfPossible(frame.body()));
+                return overlap;
+            });
+        } finally {
+            try (var _ = site.loop.lock()) {
+                Snapshots.unclaim(cell);
+            }
+        }
+    }
+
+    /** The thread is about to use another object. That is no release, but a failure there must not undo a write. */
+    void calling(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
+            if ((frame.written | frame.changed()) != 0) {
+                save(frame, 0);
+            } else {
+                pausing(strand);
+            }
+        }
+    }
+
+    /** The thread is about to block. While there is no holder, the save is left to the next one. */
+    void pausing(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame == null || frame.touched() == 0 || frame.cell.holder == strand || strand.death != null) {
+            return;
+        }
+        Cell cell = frame.cell;
+        try (var _ = site.loop.lock()) {
+            if (cell.holder == null && !cell.hasWaiters()) {
+                cell.saveBeforeHold = true;
+                return;
+            }
+        }
+        save(frame, 0);
+    }
+
+    /** Follows {@link #calling}. */
+    void resumed(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && frame.cell.holder != null && strand.death == null && !isExact(frame)) {
+            entered(frame);
+        }
+    }
+
+    /** Follows {@link #pausing}. What blocked may itself have changed a concurrent field, as a queue's take does. */
+    void woke(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && strand.death == null && maySave(frame) && !isExact(frame)) {
+            long both = frame.marked() & unreleased(frame);
+            if (both != 0) {
+                changedEarlier(frame, both & site.app.concurrentFields(frame.body()));
+            }
+            entered(frame);
+        }
+    }
+
+    /** The frame answers for changes to these fields that were made before it noted the state. */
+    void changedEarlier(Frame frame, long fields) {
+        frame.alias(fields);
+        if ((fields & unreleased(frame)) != 0) {
+            Overlap overlap = overlapOf(frame);
+            overlap.setUnsure(frame.cell, overlap.unsure(frame.cell) | fields, 0);
+        }
+    }
+
+    /** The strand is about to take the monitor. Later, paused frames' changes could not be told from its own. */
+    void beforeHold(Strand strand, Cell cell) {
+        if (cell.saveBeforeHold && cell.body != null && maySave(strand, cell)) {
+            saves.save(strand, cell, body -> {
+                cell.saveBeforeHold = false;
+                byte[] state = unreleased(strand, cell) == 0 ? encodeIfPossible(body) : null;
+                return state != null ? state : Objects.requireNonNull(cell.state());
+            });
+        }
+    }
+
+    /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
+    void checkpoint(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
+            save(frame, 0);
+            resumed(strand);
+        }
+    }
+
+    void returning(Frame frame) {
+        frame.takeBack();
+        if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
+            save(frame, 0);
+            if (frame.overlap != null) {
+                resolve(frame, frame.overlap);
+            }
+        }
+    }
+
+    private void resolve(Frame frame, Overlap overlap) {
+        Cell cell = frame.cell;
+        if (overlap.unsure(cell) == 0 || !maySave(frame)) {
+            return;
+        }
+        long concurrent = site.app.concurrentFields(frame.body());
+        boolean mayRefuse = !frame.visiting && (overlap.unsureAndReached(cell) & ~concurrent) != 0;
+        if (!frame.visiting || overlap.unsureAndReached(cell) == 0 || !mayHaveForked(cell)) {
+            awaitRelease(frame, overlap, mayRefuse);
+        }
+        if (overlap.unsure(cell) == 0) {
+            return;
+        }
+        // Threads may use a concurrent collection at once, and the holder's own tasks any. A write there must not go.
+        save(frame, overlap.unsure(cell) & (concurrent | (frame.visiting ? overlap.unsureAndReached(cell) : 0)));
+        if (overlap.unsureAndReached(cell) != 0) {
+            throw new RefusedError("A call on " + cell.ref + " used "
+                    + site.app.fieldNames(frame.body(), overlap.unsureAndReached(cell))
+                    + " without the monitor while the monitor's holder was changing it, and the holder did not release"
+                    + " within 1 s. Any change that the call made there is saved or undone with the holder's. Make the"
+                    + " method synchronized, or use a concurrent collection.");
+        }
+    }
+
+    /** Calls that will not be refused share one limit for the whole hold. */
+    private void awaitRelease(Frame frame, Overlap overlap, boolean ownLimit) {
+        Cell cell = frame.cell;
+        long deadline;
+        try (var _ = site.loop.lock()) {
+            long now = site.loop.nanoTime();
+            if (cell.awaitedRelease != cell.releases + 1) {
+                cell.awaitedRelease = cell.releases + 1;
+                cell.releaseAwaitedSinceNanos = now;
+            }
+            deadline = (ownLimit ? now : cell.releaseAwaitedSinceNanos) + PATIENCE_NANOS;
+        }
+        frame.strand.await(() -> (overlap.unsure(cell) & unreleased(frame)) == 0
+                || frame.strand.wakeAt(deadline)
+                || cell.sleep(frame.strand));
+    }
+
+    /** Whether the holder may be waiting for a lambda of its own, as in a parallel stream. */
+    private boolean mayHaveForked(Cell cell) {
+        try (var _ = site.loop.lock()) {
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (frame.strand == cell.holder && frame.exposed) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    /** The fields in {@code whole} are saved as they are, whoever changed them. */
+    private void save(Frame frame, long whole) {
+        if (maySave(frame)) {
+            saves.save(frame.strand, frame.cell, body -> encode(frame, body, whole));
+            frame.markSaved();
+        }
+    }
+
+    private byte[] encode(Frame frame, Object body, long whole) {
+        Cell cell = frame.cell;
+        long others = unreleased(frame);
+        if (others == 0) {
+            frame.overlap = null;
+            // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
+            return cell.stains == 0
+                    ? site.app.save(body)
+                    : site.app.saveFields(body, Objects.requireNonNull(cell.state()), frame.touched());
+        }
+        Overlap overlap = overlapOf(frame);
+        byte[] base = Objects.requireNonNull(cell.state());
+        long own = frame.written | whole | (frame.marked() & ~others);
+        long unsure = 0;
+        for (long both = frame.marked() & ~own; both != 0; both &= both - 1) {
+            long field = Long.lowestOneBit(both);
+            byte[] before = (overlap.unsure(cell) & field) == 0 ? overlap.before : null;
+            if ((before == null || differs(body, before, field)) && differs(body, base, field)) {
+                byte[] merged =
+                        before != null && overlap.isExact(cell) ? site.app.merge(body, base, before, field) : null;
+                base = merged != null ? merged : base;
+                unsure |= merged != null ? 0 : field;
+            }
+        }
+        byte[] state = own == 0 ? base : site.app.saveFields(body, base, own);
+        overlap.setUnsure(cell, unsure, frame.changed());
+        overlap.before = null;
+        frame.alias(unsure);
+        return state;
+    }
+
+    /** Whether the field is otherwise in the body than in that state. */
+    boolean differs(Object body, byte[] state, long field) {
+        try {
+            return !Arrays.equals(site.app.saveFields(body, state, field), state);
+        } catch (RefusedError e) {
+            return true;
+        }
+    }
+
+    private byte @Nullable [] encodeIfPossible(Object body) {
+        try {
+            return site.app.save(body);
+        } catch (RefusedError | RuntimeException e) {
+            return null; // whoever wrote that may put it right, or else is refused
+        }
+    }
+
+    /** Not while the object is under construction or deleted, nor when called back from its own save or load. */
+    private static boolean maySave(Frame frame) {
+        return frame.body == frame.cell.body && maySave(frame.strand, frame.cell);
+    }
+
+    private static boolean maySave(Strand strand, Cell cell) {
+        return cell.history != null && cell.saver != strand && !cell.loading;
+    }
+
+    private static boolean isExact(Frame frame) {
+        return frame.overlap != null && frame.overlap.isExact(frame.cell);
+    }
+
+    private static Overlap overlapOf(Frame frame) {
+        if (frame.overlap == null) {
+            frame.overlap = new Overlap();
+        }
+        return frame.overlap;
+    }
+
+    /** The fields that the monitor's holder may have changed, and that this frame must not save. */
+    private long unreleased(Frame frame) {
+        return unreleased(frame.strand, frame.cell);
+    }
+
+    private long unreleased(Strand strand, Cell cell) {
+        if (cell.holder == null || cell.holder == strand) {
+            return 0;
+        }
+        try (var _ = site.loop.lock()) {
+            return cell.holder == null || cell.holder == strand ? 0 : cell.touchedBy(cell.holder);
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Changes made without the monitor to the very array or collection that its holder is changing. */
+@OnCluster
+class OverlapTest {
+    /** What threads meet at on one node, without the runtime knowing. */
+    private static final class Gates {
+        private static final Map<String, CountDownLatch> ALL = new ConcurrentHashMap<>();
+
+        static CountDownLatch named(String name) {
+            return ALL.computeIfAbsent(name, _ -> new CountDownLatch(1));
+        }
+    }
+
+    @Shared
+    static class Shelf {
+        private final int[] counts = new int[2];
+        private final List<Object> items = new ArrayList<>(List.of("old"));
+        private final Map<String, Integer> stock = new TreeMap<>(Map.of("gone", 1, "kept", 1));
+        private final Set<String> tags = new TreeSet<>();
+
+        /** With {@code spoil} the release is refused, which undoes the writes as a failure would. */
+        synchronized void hold(Box pause, boolean spoil) throws InterruptedException {
+            counts[0]++;
+            items.add("held");
+            stock.put("held", 1);
+            stock.remove("kept");
+            tags.add("held");
+            pause.awaitCount(pause.add(1) + 1);
+            if (spoil) {
+                items.add(new ThreadLocal<>());
+            }
+        }
+
+        void change() {
+            counts[1]++;
+            items.add("free");
+            stock.put("free", 2);
+            stock.remove("gone");
+            tags.add("free");
+        }
+
+        void prepend() {
+            items.addFirst("first");
+        }
+
+        void addAfterABlock(Box other, Box pause) throws InterruptedException {
+            List<Object> alias = items;
+            pause.add(1);
+            synchronized (other) {
+                other.add(1);
+                while (other.count() < 2) {
+                    other.wait();
+                }
+            }
+            alias.add("free");
+        }
+
+        void addAroundAPause(String gate) throws InterruptedException {
+            List<Object> alias = items;
+            alias.add("early");
+            Gates.named(gate + " reached").countDown();
+            Gates.named(gate).await();
+            alias.add("free");
+        }
+
+        void addAndStay(String gate) throws InterruptedException {
+            items.addFirst("first");
+            Gates.named(gate + " reached").countDown();
+            Gates.named(gate).await();
+        }
+
+        synchronized int fillInParallel() {
+            counts[0] = 5;
+            IntStream.range(0, 200).parallel().forEach(i -> counts[1] = 7);
+            return counts[0] + counts[1];
+        }
+
+        void await(String gate) throws InterruptedException {
+            Gates.named(gate + " reached").await();
+        }
+
+        void open(String gate) {
+            Gates.named(gate).countDown();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized String show() {
+            return Arrays.toString(counts) + items + stock + tags;
+        }
+    }
+
+    private static final String UNTOUCHED = "{gone=1, kept=1}[]";
+
+    private static Shelf fresh() {
+        return Weft.get(Shelf.class, UUID.randomUUID().toString());
+    }
+
+    private static Box away(Shelf shelf) {
+        return Box.apart(2).stream()
+                .filter(box -> !box.node().equals(shelf.node()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static LogicalThread<?> start(Box.Code<?> code) {
+        return Weft.start(code::run);
+    }
+
+    private static LogicalThread<?> hold(Shelf shelf, Box pause, boolean spoil) throws InterruptedException {
+        LogicalThread<?> holder = start(() -> {
+            shelf.hold(pause, spoil);
+            return null;
+        });
+        pause.awaitCount(1);
+        return holder;
+    }
+
+    private static void undo(LogicalThread<?> holder, Box pause) {
+        pause.add(1);
+        assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void theyOutliveTheHolderAndTheNodeAndTheHoldersDoNot() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = away(shelf);
+        String expected = "[0, 1][old, free]{free=2, kept=1}[free]";
+        hold(shelf, pause, false);
+        shelf.change();
+
+        String holdersNode = pause.node();
+        Faults.kill(holdersNode);
+        assertThat(retrying(shelf::show)).isEqualTo(expected);
+        Faults.start(holdersNode);
+        Faults.awaitReady();
+        Faults.kill(retrying(shelf::node));
+        assertThat(retrying(shelf::show)).isEqualTo(expected);
+    }
+
+    @Test
+    void bothStayIfTheHolderReleases() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(shelf, pause, false);
+        shelf.change();
+        pause.add(1);
+        holder.join();
+        assertThat(shelf.show()).isEqualTo("[1, 1][old, held, free]{free=2, held=1}[free, held]");
+    }
+
+    @Test
+    void oneThatCannotBeMergedIsRefusedWhileTheHolderStays() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        assertThatThrownBy(shelf::prepend)
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContainingAll("Shelf.items", "without the monitor", "synchronized");
+        undo(holder, pause);
+        assertThat(shelf.show()).isEqualTo("[0, 0][old]" + UNTOUCHED);
+    }
+
+    @Test
+    void aCallWhoseChangeIsUndoneUnderItFails() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        LogicalThread<?> writer = start(() -> {
+            shelf.addAndStay("stay");
+            return null;
+        });
+        shelf.await("stay");
+        undo(holder, pause);
+        shelf.open("stay");
+        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+    }
+
+    @Test
+    void oneThroughALocalVariableAfterAnotherObjectsBlockStays() throws Exception {
+        Shelf shelf = fresh();
+        Box other = Box.fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> writer = start(() -> {
+            shelf.addAfterABlock(other, Box.fresh());
+            return null;
+        });
+        other.awaitCount(1);
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        other.add(1);
+        writer.join();
+        undo(holder, pause);
+        assertThat(shelf.show()).isEqualTo("[0, 0][old, free]" + UNTOUCHED);
+    }
+
+    @Test
+    void thoseOnBothSidesOfAPauseInWhichTheHolderCameStay() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> writer = start(() -> {
+            shelf.addAroundAPause("pause");
+            return null;
+        });
+        shelf.await("pause");
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        shelf.open("pause");
+        writer.join();
+        undo(holder, pause);
+        assertThat(shelf.show()).isEqualTo("[0, 0][old, early, free]" + UNTOUCHED);
+    }
+
+    @Test
+    void aHoldersParallelStreamIsNotRefused() {
+        assertThat(fresh().fillInParallel()).isEqualTo(12);
+    }
+}

@@ -78,7 +78,7 @@ final class Dispatch {
     }
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
-        Tasks.checkpoint();
+        Outsiders.checkpoint();
         return result(target, operation, threads.call(target.ref, messages.request(operation, arguments)));
     }
 
@@ -95,7 +95,7 @@ final class Dispatch {
 
     /** Runs application code in a frame. Its result is no copy, and may be a part of the state. */
     private Visit visit(Identity target, Work work) {
-        Tasks.checkpoint();
+        Outsiders.checkpoint();
         Visit visit = enter(target, frame -> {
             try {
                 return work.run(frame);

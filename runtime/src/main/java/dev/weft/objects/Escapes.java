@@ -6,34 +6,40 @@ import dev.weft.thread.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.WeakIdentityMap;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Saves, or else refuses, changes that reach a body's state by way of a static, where no frame marks a field.
+ * Saves, or else refuses, changes that reach a body's state from outside, where no frame marks a field.
  *
- * <p>When a call or a task ends, the heap is walked from each static that it used. A part of its own state that turns
- * up is noted with its image. A noted part whose image has changed is saved with its owner. That is impossible, and so
- * refused, if the owner has left this process or if several objects have the part. Sharing what never changes is fine.
- *
- * <p>A static that is beyond its {@link WalkBudget} is left to the {@link Sweeper}.
+ * <p>A part of the state that outside code can reach is noted with its image; {@link Search} finds those. Whoever may
+ * have changed a noted part checks it before anyone can learn that it went on, and saves the owner if the image has
+ * changed. That is impossible, and so refused, if the owner has left this process or if several objects have the part.
+ * Sharing what never changes is fine.
  */
 final class Escapes {
+    private static final Logger LOG = LoggerFactory.getLogger(Escapes.class);
+
+    final Search search;
+
+    /** The bodies that a static may lead into, until the {@link Sweeper} has walked it. */
+    final Map<Loose, Identity> suspects = new ConcurrentHashMap<>();
 
     private final ObjectSpace space;
     private final Values values;
     private final WeakIdentityMap<Part> parts = new WeakIdentityMap<>();
 
-    private final Map<String, WalkBudget> budgets = new ConcurrentHashMap<>();
+    private final Map<String, StaticRoute> routes = new ConcurrentHashMap<>();
 
-    /** A mutable object that both a static and a body's state lead to. */
+    /** A mutable object that both outside code and a body's state lead to. */
     private static final class Part {
         final String route;
         final Ref ref;
@@ -44,23 +50,34 @@ final class Escapes {
 
         volatile byte @Nullable [] image;
 
+        /** The image, while its save is left to the owner's own frame and may not have happened yet. */
+        final AtomicReference<byte @Nullable []> unconfirmed;
+
+        final AtomicBoolean logged = new AtomicBoolean();
+
         Part(String route, Identity owner, @Nullable Ref rival, byte @Nullable [] image) {
             this.rival = rival;
             this.route = route;
             this.ref = owner.ref;
             this.owner = new WeakReference<>(owner);
             this.image = image;
+            this.unconfirmed = new AtomicReference<>(rival == null ? image : null);
         }
     }
 
     Escapes(ObjectSpace space, Values values) {
         this.space = space;
         this.values = values;
+        this.search = new Search(this, values);
     }
 
-    /** Whether any static is known to lead into state. */
+    /** Whether any part is noted. */
     boolean any() {
         return !parts.isEmpty();
+    }
+
+    boolean isNoted(Object value) {
+        return any() && parts.get(value) != null;
     }
 
     /** Comes before the frame's last save, and before it waits. */
@@ -73,90 +90,118 @@ final class Escapes {
             settle(identity, frame, reach, touched);
         }
         Loose loose = identity.loose;
-        if (loose != null && touched) {
+        // Even a look may show the caller what another thread has changed.
+        if (loose != null && (touched || frame.glanced != 0)) {
             for (Object part : loose.parts.toArray()) {
                 check(part, frame);
+            }
+            if (!touched && loose.holding.get() > 0 && hasChanged(identity)) {
+                frame.doubt();
             }
         }
     }
 
     /** {@code giving} says that the code has had parts of the body's state in hand. */
-    void settle(Identity identity, @Nullable Frame frame, Reach reach, boolean giving) {
-        boolean gives = giving && identity.type.hasParts;
-        Set<Object> state = null;
-        for (Map.Entry<Object, String> root : reach.roots.entrySet()) {
-            String route = root.getValue();
-            WalkBudget budget = budget(route);
-            int limit = gives || any() ? budget.allowance() : 0;
-            if (limit > 0) {
-                state = state != null ? state : gives ? partsOf(identity) : Set.of();
-                Set<Object> own = state;
-                int steps = scan(root.getKey(), route, limit, frame, v -> own.contains(v) ? List.of(identity) : null);
-                budget.spend(steps);
-                if (steps <= limit) {
-                    continue;
-                }
-            }
-            if (gives) {
-                identity.loosen().suspects.put(root.getKey(), route);
-                space.sweeper.keep(identity);
-            }
+    void settle(@Nullable Identity identity, @Nullable Frame frame, Reach reach, boolean giving) {
+        search.run(giving && identity != null && identity.type.hasParts ? identity : null, frame, reach);
+        if (any()) {
+            reach.tables.keySet().forEach(table -> check(table, frame));
+            reach.routes.forEach((name, whole) -> checkRoute(name, whole, frame));
         }
-        reach.tables.keySet().forEach(table -> check(table, frame));
         for (Identity lender : reach.lenders) {
             save(lender, 0, frame, "a method that gave it out");
         }
     }
 
-    /** Leaves the statics that the body's task has used to the sweeper. */
-    void defer(Identity identity, Reach reach) {
-        if (!reach.roots.isEmpty()) {
-            identity.loosen().suspects.putAll(reach.roots);
-            space.sweeper.keep(identity);
+    private void checkRoute(String name, boolean whole, @Nullable Frame frame) {
+        StaticRoute route = route(name);
+        route.handed.owners().forEach(part -> check(part, frame));
+        if (whole && !route.reached.isEmpty()) {
+            route.reached.owners().forEach(part -> check(part, frame));
+        }
+        if (whole) {
+            checkSuspects(name, route, frame);
         }
     }
 
-    /**
-     * Notes and checks the parts that the root leads to. {@code owners} gives the bodies that have an object in their
-     * state, or null. Returns its steps, which are over the limit if it gave up.
-     */
-    int scan(
-            Object root,
-            String route,
-            int limit,
-            @Nullable Frame frame,
-            Function<Object, @Nullable List<Identity>> owners) {
-        List<Object> met = new ArrayList<>();
-        int steps = values.walk(root, limit, value -> {
-            boolean isPart = owners.apply(value) != null || (any() && parts.get(value) != null);
-            if (isPart) {
-                met.add(value);
-            }
-            return !isPart;
-        });
-        budget(route).learn(steps, !met.isEmpty());
-        for (Object part : met) {
-            check(part, frame);
-            for (Identity owner : Objects.requireNonNullElse(owners.apply(part), List.<Identity>of())) {
-                note(part, route, owner, frame);
+    /** A static that has led into state before may well lead into the bodies that are still to be searched. */
+    private void checkSuspects(String name, StaticRoute route, @Nullable Frame frame) {
+        if (!suspects.isEmpty() && !(route.reached.isEmpty() && route.handed.isEmpty())) {
+            suspects.forEach((loose, suspect) -> {
+                if (loose.suspects.containsValue(name) && hasChanged(suspect)) {
+                    save(suspect, 0, frame, name);
+                }
+            });
+        }
+    }
+
+    /** Saves all that has changed outside calls. A change that cannot be saved is refused to a user of its static. */
+    void checkAll(Set<String> usedStatics) {
+        for (Object value : parts.owners()) {
+            Part part = parts.get(value);
+            if (part != null && usedStatics.contains(part.route)) {
+                check(value, null);
+            } else if (part != null) {
+                checkForAnother(value, part);
             }
         }
-        return steps;
+        if (any()) {
+            try {
+                routes.forEach((name, route) -> checkSuspects(name, route, null));
+            } catch (RefusedError e) {
+                LOG.error("a change that was made outside any call could not be saved", e);
+            }
+        }
     }
 
-    private WalkBudget budget(String route) {
-        WalkBudget known = budgets.get(route); // computeIfAbsent may take a monitor even for a key that is there
-        return known != null ? known : budgets.computeIfAbsent(route, _ -> new WalkBudget());
+    /** The image stays if the change is refused, so that whoever made it hears of that too. */
+    private void checkForAnother(Object value, Part part) {
+        byte[] image = values.image(value, part.rival != null);
+        try {
+            saveIfChanged(value, part, image, null);
+            part.image = image;
+        } catch (RefusedError e) {
+            if (part.logged.compareAndSet(false, true)) {
+                LOG.error("a change that was made outside any call could not be saved", e);
+            }
+        }
     }
 
-    private void note(Object value, String route, Identity owner, @Nullable Frame frame) {
+    private boolean hasChanged(Identity identity) {
+        try {
+            return identity.body != null && !Arrays.equals(values.save(body(identity)), identity.loosen().saved);
+        } catch (RefusedError | RuntimeException _) {
+            return false; // it is being changed, by a thread that will come here in its turn
+        }
+    }
+
+    /** Leaves it to the sweeper to find whether the root leads into the body. */
+    void suspect(Identity identity, Object root, String route) {
+        Outsiders.any = true;
+        identity.loosen().suspects.put(root, route);
+        suspects.put(identity.loosen(), identity);
+        space.sweeper.keep(identity);
+    }
+
+    /** The sweeper has walked from some of the body's suspects. */
+    void examined(Identity identity) {
+        Loose loose = identity.loosen();
+        suspects.computeIfPresent(loose, (_, _) -> loose.suspects.isEmpty() ? null : identity);
+    }
+
+    StaticRoute route(String name) {
+        StaticRoute known = routes.get(name); // computeIfAbsent may take a monitor even for a key that is there
+        return known != null ? known : routes.computeIfAbsent(name, _ -> new StaticRoute());
+    }
+
+    void note(Object value, String route, Identity owner, @Nullable Frame frame) {
         if (!owner.loosen().parts.add(value)) {
             return;
         }
         Part part = parts.get(value);
         if (part == null || (part.rival == null && (part.ref.equals(owner.ref) || !isHeld(part, value)))) {
-            parts.put(value, new Part(route, owner, null, values.image(value, false)));
             tie(owner);
+            parts.put(value, new Part(route, owner, null, values.image(value, false)));
         } else if (part.rival == null) {
             parts.put(value, new Part(route, owner, part.ref, values.image(value, true)));
         }
@@ -181,32 +226,45 @@ final class Escapes {
     }
 
     /** Sees to it that a change to the value is saved, if it is a noted part. */
-    private void check(Object value, @Nullable Frame frame) {
+    void check(Object value, @Nullable Frame frame) {
         Part part = any() ? parts.get(value) : null;
         if (part == null) {
             return;
         }
         byte[] image = values.image(value, part.rival != null);
-        if (image != null && Arrays.equals(image, part.image)) {
-            return;
-        }
-        Identity owner = part.owner.get();
         try {
-            if (part.rival != null && image != null && part.image != null) {
+            saveIfChanged(value, part, image, frame);
+        } catch (RefusedError e) {
+            part.image = image; // a change is refused once
+            throw e;
+        }
+        part.image = image;
+    }
+
+    private void saveIfChanged(Object value, Part part, byte @Nullable [] image, @Nullable Frame frame) {
+        Identity owner = part.owner.get();
+        boolean own = owner != null && frame != null && frame.body() == owner.body;
+        byte[] known = part.image;
+        byte[] unconfirmed = part.unconfirmed.get();
+        if (image != null && Arrays.equals(image, known)) {
+            if (unconfirmed != null && owner != null && !own) {
+                space.calls.save(owner, 0);
+                part.unconfirmed.compareAndSet(unconfirmed, null);
+            }
+        } else if (part.rival != null) {
+            if (image != null && known != null) {
                 throw new RefusedError("A " + value.getClass().getName() + " was changed that " + part.ref + " and "
-                        + part.rival + " both have in their state, by way of the static " + part.route
+                        + part.rival + " both have in their state, by way of " + part.route
                         + ". Each saves a copy of its own, so they would drift apart. Give each a copy, keep the value"
                         + " in a shared object, or make the fields transient.");
-            } else if (part.rival != null) {
-                return;
-            } else if (owner == null) {
-                parts.remove(value);
-                throw lost(part.ref, "the static " + part.route);
-            } else {
-                save(owner, values.fieldsWith(body(owner), value), frame, "the static " + part.route);
             }
-        } finally {
-            part.image = image;
+        } else if (owner == null) {
+            throw lost(part.ref, part.route);
+        } else {
+            save(owner, values.fieldsWith(body(owner), value), frame, part.route);
+            if (own) {
+                part.unconfirmed.set(image);
+            }
         }
     }
 
@@ -225,6 +283,7 @@ final class Escapes {
         Loose loose = identity.loose;
         if (loose != null) {
             loose.suspects.clear();
+            examined(identity);
             for (Object value : loose.parts.toArray()) {
                 Part part = parts.get(value);
                 if (part != null && part.rival == null) {
@@ -235,6 +294,7 @@ final class Escapes {
     }
 
     void tie(Identity identity) {
+        Outsiders.any = true;
         identity.loosen().tied = true;
         space.sweeper.keep(identity);
     }

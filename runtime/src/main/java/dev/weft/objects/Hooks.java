@@ -226,13 +226,14 @@ public final class Hooks {
         call(target, key, new @Nullable Object[] {value});
     }
 
-    /** The value is in the static, or in its map. Takes and gives the last that this run of the method has told of. */
+    /** The value is in the static. Takes and gives the last that this run of the method has told of. */
     public static @Nullable Object reaching(@Nullable Object value, @Nullable Object last, String name) {
-        Reach reach = value == last || value == null ? null : Reach.current();
-        if (reach != null && value != null && (value instanceof Enum || !Immutables.isAtom(value))) {
-            reach.roots.put(value, name);
-        }
-        return value;
+        return value == last ? value : Reach.add(value, name, true);
+    }
+
+    /** As {@link #reaching}, for what goes into a static map under one key, or comes out. */
+    public static @Nullable Object reachingEntry(@Nullable Object value, @Nullable Object last, String name) {
+        return value == last ? value : Reach.add(value, name, false);
     }
 
     /** As {@link #reaching}, for a static map that is used only by key. */
@@ -242,6 +243,27 @@ public final class Hooks {
             reach.tables.put(table, name);
         }
         return table;
+    }
+
+    /** Before the value goes into a collection or an atomic, which another thread may share. */
+    public static void offering(@Nullable Object container, @Nullable Object value) {
+        if (container != null && Reach.isConcurrent(container)) {
+            Reach.hand(container, value);
+        }
+    }
+
+    /** Before the value goes into a volatile field of the container, or into the container under a lock. */
+    public static void storing(@Nullable Object container, @Nullable Object value) {
+        if (container != null) {
+            Reach.hand(container, value);
+        }
+    }
+
+    /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
+    public static void publishing(@Nullable Object via) {
+        if (Outsiders.any) {
+            Outsiders.publishing(via);
+        }
     }
 
     /** Before a value is stored so that, if it is the one in {@code source}, both the field and the static have it. */
@@ -285,7 +307,7 @@ public final class Hooks {
     /** Before the JVM unlocks, unless an exception is under way. */
     public static void releasing(Object locked) {
         if (locked instanceof Hold) {
-            Tasks.checkpoint();
+            Outsiders.checkpoint();
         } else {
             checkpoint();
         }
@@ -320,7 +342,7 @@ public final class Hooks {
 
     public static void checkpoint() {
         tell(Threads::checkpoint);
-        Tasks.checkpoint();
+        Outsiders.checkpoint();
     }
 
     // The thread
@@ -330,6 +352,7 @@ public final class Hooks {
         Frame frame = ObjectSpace.frame();
         if (frame != null) {
             Bodies.identityIn(frame).spawned = true;
+            Outsiders.any = true;
         }
     }
 

@@ -25,6 +25,9 @@ final class Loose {
     /** Its {@link Tasks} that are running. */
     final AtomicInteger running = new AtomicInteger();
 
+    /** Those of them that may hold parts of the state. */
+    final AtomicInteger holding = new AtomicInteger();
+
     /** Whether the sweeper has it. */
     final AtomicBoolean swept = new AtomicBoolean();
 

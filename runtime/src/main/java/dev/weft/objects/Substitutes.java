@@ -55,7 +55,7 @@ public final class Substitutes {
         } else if (nanos < 0 || nanos > 999_999) {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
-            Tasks.checkpoint();
+            Outsiders.checkpoint();
             Frame frame = ObjectSpace.frame();
             if (frame != null && frame.hasBody()) {
                 ObjectSpace.current().escapes.settle(Identity.require(frame.body()), frame);

@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the changes that no call or task accounts for, whatever route they took: those of a worker that never ends, of
- * a library's threads, or through a static that is too large to walk in a call. It compares each body that outside code
- * may refer to with its last save. Its thread starts with the first such body.
+ * Walks the statics that are too large to walk in a call. It also saves what a thread has changed and has told nobody of
+ * yet, by comparing each body that outside code may refer to with its last save. Its thread starts with the first such
+ * body.
  */
 final class Sweeper {
     private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -49,7 +49,7 @@ final class Sweeper {
                         .name("weft-sweeper")
                         .daemon()
                         .inheritInheritableThreadLocals(false)
-                        .start(this::run);
+                        .start(() -> Outsiders.guarded(this::run));
             }
         }
     }
@@ -127,7 +127,7 @@ final class Sweeper {
         IdentityHashMap<Object, List<Identity>> owners = new IdentityHashMap<>();
         Object keeper = new Object();
         for (Identity identity : suspicion.bodies) {
-            identity.loosen().suspects.put(keeper, "");
+            identity.loosen().suspects.put(keeper, suspicion.route);
             identity.loosen().suspects.remove(root);
         }
         try {
@@ -136,9 +136,12 @@ final class Sweeper {
                     owners.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(identity);
                 }
             }
-            space.escapes.scan(root, suspicion.route, Integer.MAX_VALUE, null, owners::get);
+            space.escapes.search.scanAll(root, suspicion.route, owners::get);
         } finally {
-            suspicion.bodies.forEach(identity -> identity.loosen().suspects.remove(keeper));
+            for (Identity identity : suspicion.bodies) {
+                identity.loosen().suspects.remove(keeper);
+                space.escapes.examined(identity);
+            }
         }
     }
 

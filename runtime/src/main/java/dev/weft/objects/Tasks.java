@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,18 +18,19 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The code that bodies hand to other threads, and that may lead into their state without using {@code this}.
  *
  * <p>A task runs outside any frame, so that it neither holds the object in place nor saves a monitor holder's unreleased
- * writes. Once it has outlasted the call that gave it, the body is saved whenever the task ends, releases a lock or calls
- * a shared object. A lambda is wrapped for that. An object of a class keeps its identity, and its method checks in.
+ * writes. Once it has outlasted the call that gave it, the body is saved when the task ends, and whenever {@link
+ * Outsiders} says. A lambda is wrapped for that. An object of a class keeps its identity, and its method checks in.
  */
 final class Tasks {
     private static final ThreadLocal<@Nullable Run> CURRENT = new ThreadLocal<>();
-    private static final WeakIdentityMap<Errand> GIVEN = new WeakIdentityMap<>();
+    private static final WeakIdentityMap<Optional<Errand>> GIVEN = new WeakIdentityMap<>();
     private static final Set<Class<?>> GIVEN_CLASSES = ConcurrentHashMap.newKeySet();
 
     /** Spares a process without tasks the look-ups. Whoever runs a task has seen it set. */
@@ -37,7 +39,20 @@ final class Tasks {
     /** {@code holdsParts} is false if the task can reach state only through statics and a body's methods. */
     private record Errand(Identity giver, Frame call, long fields, boolean holdsParts) {}
 
-    private record Run(Object task, Errand errand, Reach reach) {}
+    private static final class Run {
+        final Object task;
+        final @Nullable Errand errand;
+        final Reach reach = new Reach();
+
+        /** The giver's parts when they were first asked for. */
+        @Nullable
+        Set<Object> parts;
+
+        Run(Object task, @Nullable Errand errand) {
+            this.task = task;
+            this.errand = errand;
+        }
+    }
 
     private interface Work {
         @Nullable
@@ -48,31 +63,51 @@ final class Tasks {
 
     /** Returns what to run in place of the task, which is the task itself unless it {@code mayWrap} a lambda. */
     static @Nullable Object give(@Nullable Object task, boolean mayWrap) {
-        Frame frame = ObjectSpace.frame();
-        if (frame == null
-                || task == null
+        if (!Outsiders.any && ObjectSpace.frame() == null) {
+            return task;
+        }
+        if (task == null
                 || task.getClass().getClassLoader() == null
                 || task instanceof Wrapper
                 || task instanceof SharedObject) {
             return task;
         }
-        List<Object> held = held(task);
-        boolean holdsParts = !held.stream().allMatch(Immutables::isAtom);
-        if (!holdsParts
-                && held.stream().map(Identity::of).noneMatch(shared -> shared != null && shared.mayBeLive())
-                && frame.reach == null
-                && !ObjectSpace.current().escapes.any()) {
-            return task;
-        }
         any = true;
-        Errand errand = new Errand(Bodies.identityIn(frame), frame, frame.lend(), holdsParts);
-        ObjectSpace.current().escapes.tie(errand.giver);
-        if (task.getClass().isHidden()) {
+        Errand errand = errand(task);
+        if (task.getClass().isHidden() || isCallback(task)) {
             return mayWrap ? wrap(task, errand) : task;
         }
-        GIVEN.put(task, errand);
+        GIVEN.put(task, Optional.ofNullable(errand));
         GIVEN_CLASSES.add(task.getClass());
         return task;
+    }
+
+    /** Null if the task can have nothing of a body but what has escaped. */
+    private static @Nullable Errand errand(Object task) {
+        List<Object> held = held(task);
+        boolean holdsParts = !held.stream().allMatch(Immutables::isAtom);
+        Frame frame = ObjectSpace.frame();
+        if (frame == null) {
+            Run run = CURRENT.get();
+            return run == null || !holdsParts ? null : run.errand;
+        }
+        if (!holdsParts
+                && held.stream().map(Identity::of).noneMatch(shared -> shared != null && shared.mayBeLive())
+                && frame.reach == null) {
+            return null;
+        }
+        Identity giver = Bodies.identityIn(frame);
+        ObjectSpace.current().escapes.tie(giver);
+        return new Errand(giver, frame, frame.lend(), holdsParts);
+    }
+
+    /** An object that can only be a stage of a future, which has no method that checks in, nor a use for identity. */
+    private static boolean isCallback(Object task) {
+        return !(task instanceof Runnable || task instanceof Callable || task instanceof Supplier)
+                && Stream.of(Function.class, BiFunction.class, Consumer.class, BiConsumer.class)
+                                .filter(type -> type.isInstance(task))
+                                .count()
+                        == 1;
     }
 
     private static List<Object> held(Object task) {
@@ -93,55 +128,78 @@ final class Tasks {
     }
 
     static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
-        return perform(task, Objects.requireNonNull(GIVEN.get(task)), () -> method.invoke(task));
+        return perform(task, Objects.requireNonNull(GIVEN.get(task)).orElse(null), () -> method.invoke(task));
     }
 
-    private static @Nullable Object perform(Object task, Errand errand, Work work) throws Throwable {
+    private static @Nullable Object perform(Object task, @Nullable Errand errand, Work work) throws Throwable {
         Run outer = CURRENT.get();
-        Run run = new Run(task, errand, new Reach());
+        Run run = new Run(task, errand);
         CURRENT.set(run);
-        errand.giver.loosen().running.incrementAndGet();
+        count(errand, 1);
         try (AutoCloseable _ = () -> end(run, outer)) {
             return work.run();
         }
     }
 
+    private static void count(@Nullable Errand errand, int change) {
+        if (errand != null) {
+            errand.giver.loosen().running.addAndGet(change);
+            errand.giver.loosen().holding.addAndGet(errand.holdsParts ? change : 0);
+        }
+    }
+
     private static void end(Run run, @Nullable Run outer) {
         CURRENT.set(outer);
-        save(run, run.errand.giver.loosen().running.decrementAndGet() == 0);
+        count(run.errand, -1);
+        Outsiders.guarded(() -> save(run, 0));
+        Outsiders.checkNoted();
     }
 
     static @Nullable Reach reach() {
         Run run = any ? CURRENT.get() : null;
-        return run == null ? null : run.reach;
+        return run == null || run.errand == null ? null : run.reach;
+    }
+
+    /** Whether the value is a part of the body whose task the thread runs. */
+    static boolean isGivers(Object value) {
+        Run run = any ? CURRENT.get() : null;
+        if (run == null || run.errand == null || !run.errand.holdsParts || run.errand.giver.body == null) {
+            return false;
+        }
+        if (run.parts == null) {
+            run.parts = ObjectSpace.current().escapes.partsOf(run.errand.giver);
+        }
+        return run.parts.contains(value);
     }
 
     /** Saves what the calling thread's task has changed so far, if it is in one. */
     static void checkpoint() {
         Run run = any ? CURRENT.get() : null;
-        if (run != null && ObjectSpace.frame() == null) {
-            CURRENT.set(null); // saving may run application code, which comes here again
+        if (run != null) {
+            CURRENT.set(null); // what saving reaches is not the task's
             try {
-                save(run, run.errand.giver.loosen().running.get() == 1);
+                save(run, 1);
             } finally {
                 CURRENT.set(run);
             }
         }
     }
 
-    private static void save(Run run, boolean alone) {
+    /** {@code own} is how many of the giver's running tasks are this one. */
+    private static void save(Run run, int own) {
         ObjectSpace space = ObjectSpace.installed();
         Errand errand = run.errand;
-        if (space == null) {
+        if (space == null || errand == null) {
             return;
         }
-
         if (!errand.call.hasTakenBack()) {
             // The call's own last save covers the body, and a constructor may be waiting for its task.
-            space.escapes.defer(errand.giver, run.reach);
+            run.reach.roots.forEach((root, route) -> space.escapes.suspect(errand.giver, root, route));
             return;
         }
+        boolean alone = errand.giver.loosen().running.get() == own;
         space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
+        run.reach.forgetEntries();
         if (errand.holdsParts) {
             try {
                 space.escapes.save(errand.giver, alone ? errand.fields : 0, null, "a task that it had started");
@@ -170,7 +228,7 @@ final class Tasks {
 
     /** One class cannot be all of these interfaces, since their default methods clash. */
     @SuppressWarnings("unchecked")
-    private static Object wrap(Object task, Errand errand) {
+    private static Object wrap(Object task, @Nullable Errand errand) {
         Wrapper wrapper = new Wrapper(task, errand);
         return switch (task) {
             case Function<?, ?> _ ->
@@ -187,7 +245,8 @@ final class Tasks {
     }
 
     /** Whoever takes it calls only the method of the interface that the lambda itself has. */
-    private record Wrapper(Object task, Errand errand) implements Runnable, Callable<Object>, Supplier<Object> {
+    private record Wrapper(Object task, @Nullable Errand errand)
+            implements Runnable, Callable<Object>, Supplier<Object> {
         @Override
         public void run() {
             execute((Runnable) task);

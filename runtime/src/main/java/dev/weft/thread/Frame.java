@@ -82,6 +82,10 @@ public final class Frame {
         return ref;
     }
 
+    public boolean isVisiting() {
+        return visiting;
+    }
+
     public boolean isDead() {
         return strand != null && strand.death != null;
     }

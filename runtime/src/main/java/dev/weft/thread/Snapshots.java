@@ -32,6 +32,15 @@ final class Snapshots {
 
     /** Runs the work, for the saver, once every other thread in the object is off its carrier. */
     static <T> T frozen(Strand strand, Cell cell, Supplier<T> work) {
+        strand.snapshots++;
+        try {
+            return whenAlone(strand, cell, work);
+        } finally {
+            strand.snapshots--;
+        }
+    }
+
+    private static <T> T whenAlone(Strand strand, Cell cell, Supplier<T> work) {
         // Read without the lock: a strand that turns active after the claim keeps out by itself.
         Strand first = cell.active;
         if (first == null || (first == strand && strand.nextActive == null)) {

@@ -98,6 +98,9 @@ final class Strand implements Loop.Gate {
     @Nullable
     Cell filling;
 
+    /** How many encodings and restorings of state the thread is inside. Own thread only. */
+    int snapshots;
+
     /** Whether the head is inside the loading of some object, on any member. */
     boolean loading;
 

@@ -229,6 +229,12 @@ public final class ThreadRuntime implements Threads {
     }
 
     @Override
+    public boolean isOutside() {
+        Strand strand = strands.get();
+        return strand == null || (strand.life != null && strand.filling == null && strand.snapshots == 0);
+    }
+
+    @Override
     public byte[] call(Ref target, byte[] request) {
         Strand strand = prepareCall(target);
         strand.depth++;

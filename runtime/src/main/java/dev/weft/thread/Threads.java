@@ -17,6 +17,11 @@ public interface Threads {
     @Nullable
     Frame frame();
 
+    /** For a thread in no frame: whether its code is its own, and is not run for a call, a load or a save. */
+    default boolean isOutside() {
+        return true;
+    }
+
     /** Runs the request in a new frame on the object's owner, through {@link Application#invoke}. */
     byte[] call(Ref target, byte[] request);
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The allow-list: the JDK classes that are ever instantiated, besides enums and throwables. Kinds are made when first
  * needed, so a class that an application never uses costs nothing.
  */
-final class JdkTypes {
+public final class JdkTypes {
     /** Classes whose non-transient fields are all their state. Nearly all have these fields as their serial form. */
     private static final Set<String> BY_FIELDS = byFields();
 
@@ -110,7 +110,7 @@ final class JdkTypes {
     }
 
     /** Whether objects of this type are made to be changed by many threads without a lock. */
-    static boolean isConcurrent(Class<?> type) {
+    public static boolean isConcurrent(Class<?> type) {
         if (type.isArray()) {
             return isConcurrent(type.getComponentType());
         }

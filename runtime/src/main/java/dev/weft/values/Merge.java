@@ -113,7 +113,7 @@ final class Merge {
     }
 
     private boolean same(@Nullable Object one, @Nullable Object other) {
-        return hasNoIdentity(one) && hasNoIdentity(other)
+        return (hasNoIdentity(one) && hasNoIdentity(other))
                 ? Objects.equals(one, other)
                 : Image.of(kinds, one).matches(Image.of(kinds, other));
     }

@@ -118,6 +118,7 @@ final class MethodWeaver {
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         StaticLeaks leaks = new StaticLeaks(this);
+        SignalSites signals = new SignalSites(this);
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
@@ -134,6 +135,7 @@ final class MethodWeaver {
             }
             leaks.check(i);
             statics.before(i);
+            signals.before(i);
             interrupts.before(i);
             if (!monitors.weave(i)) {
                 weave(i);

@@ -46,8 +46,7 @@ final class Purity {
             return true;
         }
         if (hierarchy.isWoven(owner)) {
-            return hierarchy.wovenChain(owner).stream()
-                    .anyMatch(info -> info.natives().contains(method));
+            return isNative(owner, method);
         }
         if (owner.startsWith("[")) {
             return false;
@@ -65,6 +64,11 @@ final class Purity {
                 || (simple.equals("ConcurrentHashMap")
                         && type.descriptorString().startsWith("(J"));
         return parallel || IMPURE_METHODS.contains(method);
+    }
+
+    boolean isNative(String owner, String method) {
+        return hierarchy.wovenChain(owner).stream()
+                .anyMatch(info -> info.natives().contains(method));
     }
 
     /** For a read or a write of a static field. */

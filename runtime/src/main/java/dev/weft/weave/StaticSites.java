@@ -14,8 +14,12 @@ import java.util.Set;
  * parts of an object's state. Of a static map that is used by key, only what goes in or comes out counts.
  */
 final class StaticSites {
-    private static final Set<String> FINDERS = Names.words("get getOrDefault remove");
+    private static final Set<String> FINDERS = Names.words("get getOrDefault getIfPresent getUnchecked remove");
     private static final Set<String> KEEPERS = Names.words("put putIfAbsent computeIfAbsent");
+
+    /** The JDK's maps, and Caffeine's and Guava's caches. */
+    private static final String TABLES =
+            "java/util/[\\w/]*Map|com/(github/benmanes/caffeine|google/common)/cache/(Loading)?Cache";
 
     /** {@code last} is the local that spares a loop telling of one value again and again. */
     private record Site(String hook, String name, int last) {}
@@ -29,12 +33,12 @@ final class StaticSites {
         this.site = site;
         for (int i = 0; !site.isNamed(Names.INITIALISER) && i < site.listing.size(); i++) {
             if (site.listing.at(i) instanceof FieldInstruction access && mayLeadToState(i, access)) {
-                String name = Names.dotted(access.owner().asInternalName()) + "."
+                String name = "the static " + Names.dotted(access.owner().asInternalName()) + "."
                         + access.name().stringValue();
                 int call = access.opcode() == Opcode.GETSTATIC ? keyedCall(i) : -1;
                 sites.put(i, site(call < 0 ? "reaching" : "reachingTable", name));
                 if (call >= 0) {
-                    sites.put(call, site("reaching", name));
+                    sites.put(call, site("reachingEntry", name));
                 }
             }
         }
@@ -57,8 +61,11 @@ final class StaticSites {
         return site.listing.at(user) instanceof InvokeInstruction call
                         && call.opcode() != Opcode.INVOKESTATIC
                         && site.operands.input(user, 0) == value
-                        && call.owner().asInternalName().matches("java/util/[\\w/]*Map")
-                        && !call.typeSymbol().returnType().isPrimitive()
+                        && call.owner().asInternalName().matches(TABLES)
+                        && call.typeSymbol().parameterCount() > 0
+                        && (!call.typeSymbol().returnType().isPrimitive()
+                                || call.name().equalsString("put"))
+                        && (!keeps(call) || call.typeSymbol().parameterCount() == 2)
                         && (FINDERS.contains(call.name().stringValue()) || keeps(call))
                 ? user
                 : -1;
@@ -95,7 +102,7 @@ final class StaticSites {
 
     void after(int index) {
         Site here = sites.get(index);
-        if (here != null && !isPut(index)) {
+        if (here != null && !isPut(index) && site.operands.output(index) != null) {
             tell(here);
         }
     }

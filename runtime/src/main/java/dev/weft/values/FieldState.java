@@ -95,13 +95,13 @@ final class FieldState {
                 continue;
             }
             Merge merge = new Merge(kinds);
-            if (then == null || before == null || now == null || !merge.apply(then, before, now)) {
+            if (!merge.apply(then, before, now)) {
                 return null;
             }
             // Saved copies and live objects must not stand for one and the same part.
             all.stream().filter(other -> other != field).forEach(other -> merge.left.add(other.slot.get(body)));
             Set<Object> rest = identitySet();
-            rest.add(now);
+            rest.addAll(merge.entered.keySet());
             rest.addAll(image(merge.left.stream().filter(value -> value != now).toArray())
                     .objects());
             if (image(merge.taken.toArray()).objects().stream()

@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import java.lang.ref.PhantomReference;
 import java.lang.ref.Reference;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
@@ -64,7 +65,7 @@ final class Heap {
                         offer(array[i], seen, open);
                     }
                 }
-                case Reference<?> reference -> offer(reference.get(), seen, open);
+                case Reference<?> reference when !(reference instanceof PhantomReference) -> offer(reference.get(), seen, open);
                 case ThreadLocal<?> local -> offer(ThreadLocals.peek(local), seen, open);
                 default -> {}
             }

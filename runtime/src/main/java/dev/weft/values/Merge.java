@@ -1,5 +1,7 @@
 package dev.weft.values;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.IdentityHashMap;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,12 +14,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats on a saved array or collection what has happened to it between two later times, element by element. It gives
+ * Repeats on a saved value what has happened to it between two later times, element by element and field by field. It gives
  * up wherever the three could be aligned in more than one way.
  */
 @SuppressWarnings("unchecked")
 final class Merge {
+    private static final int MOST_DEPTH = 32;
+
     private final Kinds kinds;
+
+    /** The live objects that have been entered, with their earlier selves. */
+    final IdentityHashMap<Object, Object> entered = new IdentityHashMap<>();
+
+    private int depth;
 
     /** The live elements that went into the saved value, and those that did not. */
     final List<@Nullable Object> taken = new ArrayList<>();
@@ -29,12 +38,36 @@ final class Merge {
     }
 
     /** Changes {@code saved}, which is of no use afterwards if this returns false. */
-    boolean apply(Object saved, Object before, Object now) {
-        if (saved.getClass() != now.getClass() || before.getClass() != now.getClass()) {
+    boolean apply(@Nullable Object saved, @Nullable Object before, @Nullable Object now) {
+        if (saved == null
+                || before == null
+                || now == null
+                || saved.getClass() != now.getClass()
+                || before.getClass() != now.getClass()
+                || depth == MOST_DEPTH) {
             return false;
         }
+        Object known = entered.putIfAbsent(now, before);
+        if (known != null) {
+            return known == before;
+        }
+        depth++;
+        boolean merged = contents(saved, before, now);
+        depth--;
+        return merged;
+    }
+
+    private boolean contents(Object saved, Object before, Object now) {
         if (now.getClass().isArray()) {
             return arrays(saved, before, now);
+        }
+        if (now instanceof AtomicReference<?> atomic) {
+            var to = (AtomicReference<@Nullable Object>) saved;
+            Object value = atomic.get();
+            return variable(to.get(), ((AtomicReference<?>) before).get(), value, () -> to.set(value));
+        }
+        if (kinds.of(now.getClass()) instanceof ObjectKind kind) {
+            return kind.base == null && objects(kind, saved, before, now);
         }
         return kinds.of(now.getClass()) instanceof CollectionKind
                 && switch (now) {
@@ -44,6 +77,20 @@ final class Merge {
                         rows((Collection<@Nullable Object>) saved, ((Collection<?>) before).toArray(), row.toArray());
                     default -> false;
                 };
+    }
+
+    private boolean objects(ObjectKind kind, Object saved, Object before, Object now) {
+        for (Slot slot : kind.slots.values()) {
+            Object value = slot.get(now);
+            Object earlier = slot.get(before);
+            // A record is replaced, never changed.
+            if (now instanceof Record || now.getClass().isHidden()
+                    ? !isKept(earlier, value) && !apply(slot.get(saved), earlier, value)
+                    : !variable(slot.get(saved), earlier, value, () -> slot.set(saved, value))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean arrays(Object saved, Object before, Object now) {
@@ -69,7 +116,7 @@ final class Merge {
             if (!before.containsKey(key)) {
                 taken.add(value);
                 saved.put(key, value);
-            } else if (!element(saved.get(key), before.get(key), value, () -> saved.put(key, value))) {
+            } else if (!variable(saved.get(key), before.get(key), value, () -> saved.put(key, value))) {
                 return false;
             }
         }
@@ -85,31 +132,65 @@ final class Merge {
         return true;
     }
 
-    /** Only additions at the end: any other change may have moved the elements. */
+    /** Removals from the front, changes to elements that have stayed in place, and additions at the end. */
     private boolean rows(Collection<@Nullable Object> saved, @Nullable Object[] before, @Nullable Object[] now) {
-        if (now.length <= before.length || !same(Arrays.copyOf(now, before.length), before)) {
-            return false;
-        }
-        List<@Nullable Object> all = Arrays.asList(now);
-        left.addAll(all.subList(0, before.length));
-        taken.addAll(all.subList(before.length, now.length));
-        return taken.stream().allMatch(saved instanceof Queue<@Nullable Object> queue ? queue::offer : saved::add);
-    }
-
-    /** Where both sides have changed an element, the later value stands, unless it has parts of its own. */
-    private boolean element(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
-        if (same(before, now)) {
-            if (!isPlain(now)) {
-                left.add(now);
+        @Nullable Object[] old = saved.toArray();
+        int gone = before.length - now.length;
+        if (gone > 0) {
+            if (gone > old.length
+                    || !same(Arrays.copyOfRange(before, gone, before.length), now)
+                    || !same(Arrays.copyOf(before, gone), Arrays.copyOf(old, gone))) {
+                return false;
             }
+            saved.clear();
+            saved.addAll(Arrays.asList(old).subList(gone, old.length));
             return true;
         }
-        if (isPlain(now) || same(saved, before)) {
+        for (int i = 0; i < before.length; i++) {
+            if (!isKept(before[i], now[i])) {
+                if (i >= old.length || !same(old[i], before[i]) || !(saved instanceof List<@Nullable Object> list)) {
+                    return false;
+                }
+                taken.add(now[i]);
+                list.set(i, now[i]);
+            }
+        }
+        List<@Nullable Object> added = Arrays.asList(now).subList(before.length, now.length);
+        taken.addAll(added);
+        return added.stream().allMatch(saved instanceof Queue<@Nullable Object> queue ? queue::offer : saved::add);
+    }
+
+    /** A place that has a name or a key, so that the three values in it stand for one another. */
+    private boolean variable(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
+        return element(saved, before, now, take) || apply(saved, before, now);
+    }
+
+    /** Where both sides have changed an element, the later value stands, unless it has parts that can change. */
+    private boolean element(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
+        if (isKept(before, now)) {
+            return true;
+        }
+        if (same(saved, before) || isFrozen(now) || JdkTypes.isVariable(now)) {
             taken.add(now);
             take.run();
             return true;
         }
         return false;
+    }
+
+    private boolean isKept(@Nullable Object before, @Nullable Object now) {
+        boolean kept = same(before, now);
+        if (kept && !hasNoIdentity(now)) {
+            left.add(now);
+        }
+        return kept;
+    }
+
+    private boolean isFrozen(@Nullable Object value) {
+        return hasNoIdentity(value)
+                || Image.of(kinds, value).objects().stream()
+                        .allMatch(part -> part instanceof Record
+                                || kinds.of(part.getClass()).is(Kind.IMMUTABLE));
     }
 
     private boolean same(@Nullable Object one, @Nullable Object other) {

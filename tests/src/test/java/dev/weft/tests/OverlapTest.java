@@ -1,5 +1,7 @@
 package dev.weft.tests;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -241,5 +243,54 @@ class OverlapTest {
     @Test
     void aHoldersParallelStreamIsNotRefused() {
         assertThat(fresh().fillInParallel()).isEqualTo(12);
+    }
+
+    static final class Crate {
+        String label = "old";
+        final List<String> items = new ArrayList<>();
+        final Map<String, List<String>> byOwner = new TreeMap<>(Map.of("all", new ArrayList<>()));
+        final Queue<String> queue = new ConcurrentLinkedQueue<>(List.of("first", "second"));
+        final List<int[]> rows = new ArrayList<>(List.of(new int[1], new int[1]));
+    }
+
+    @Shared
+    static class Store {
+        private final Crate crate = new Crate();
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            crate.label = "held";
+            crate.byOwner.get("all").add("held");
+            crate.queue.add("held");
+            crate.rows.get(0)[0]++;
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        void change() {
+            crate.items.add("free");
+            crate.byOwner.get("all").add("free");
+            crate.queue.remove();
+            crate.rows.get(1)[0]++;
+        }
+
+        synchronized String show() {
+            return crate.label + crate.items + crate.byOwner + crate.queue + Arrays.deepToString(crate.rows.toArray())
+                    + spoiler;
+        }
+    }
+
+    @Test
+    void thoseBelowOneFieldAreToldFromTheHolders() throws Exception {
+        Store store = Weft.get(Store.class, "store");
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> {
+            store.hold(pause);
+            return null;
+        });
+        pause.awaitCount(1);
+        store.change();
+        undo(holder, pause);
+        assertThat(store.show()).isEqualTo("old[free]{all=[free]}[second][[0], [1]]null");
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.tests.differential.programs;
 
+import java.util.TimerTask;
+import java.util.Timer;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
@@ -27,6 +29,7 @@ import java.util.concurrent.locks.ReentrantLock;
 /** A part of an object's state that another thread or a static gets hold of. */
 public final class Escapes {
     private static final ExecutorService POOL = Executors.newVirtualThreadPerTaskExecutor();
+    private static final Timer TIMER = new Timer(true);
     private static final Map<String, Callable<?>> JOINS = new ConcurrentHashMap<>();
     private static final Map<String, List<Integer>> CACHE = new ConcurrentHashMap<>();
     private static final List<Integer> SCRATCH = new ArrayList<>();
@@ -219,6 +222,18 @@ public final class Escapes {
                     yield CompletableFuture.supplyAsync(() -> Run.thrownBy(() -> go.awaitCount(1)), POOL)
                             .thenAccept(_ -> gauge.level++)::get;
                 }
+                case "timer" -> {
+                    FutureTask<Integer> future = new FutureTask<>(raise);
+                    TIMER.schedule(
+                            new TimerTask() {
+                                @Override
+                                public void run() {
+                                    future.run();
+                                }
+                            },
+                            1);
+                    yield future::get;
+                }
                 case "getter" -> POOL.submit(new Fetch(go, this))::get;
                 default -> {
                     Thread thread = new Raiser(raise);
@@ -355,6 +370,10 @@ public final class Escapes {
 
     public static Object aTaskClassInAFutureTask(Run run) throws Exception {
         return beforeATask(run, "future");
+    }
+
+    public static Object aTaskOnAStaticTimer(Run run) throws Exception {
+        return beforeATask(run, "timer");
     }
 
     public static Object aSubclassOfThread(Run run) throws Exception {

@@ -65,7 +65,8 @@ final class Heap {
                         offer(array[i], seen, open);
                     }
                 }
-                case Reference<?> reference when !(reference instanceof PhantomReference) -> offer(reference.get(), seen, open);
+                case Reference<?> reference
+                when !(reference instanceof PhantomReference) -> offer(reference.get(), seen, open);
                 case ThreadLocal<?> local -> offer(ThreadLocals.peek(local), seen, open);
                 default -> {}
             }

@@ -1,16 +1,16 @@
 package dev.weft.values;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.IdentityHashMap;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +84,7 @@ final class Merge {
             Object value = slot.get(now);
             Object earlier = slot.get(before);
             // A record is replaced, never changed.
-            if (now instanceof Record || now.getClass().isHidden()
+            if ((now instanceof Record || now.getClass().isHidden())
                     ? !isKept(earlier, value) && !apply(slot.get(saved), earlier, value)
                     : !variable(slot.get(saved), earlier, value, () -> slot.set(saved, value))) {
                 return false;

@@ -254,13 +254,17 @@ class EscapeTest {
     void aCallTakesItOutOfAStatic() throws Exception {
         Box box = Weft.get(Box.class, key);
         log().toARegistry();
-        assertOutlivesAHaltAfter(() -> Weft.get(Box.class, Weft.keyOf(box) + "2").call(() -> Node.REGISTRY.remove().add("line")), "[line] 0");
+        assertOutlivesAHaltAfter(
+                () -> Weft.get(Box.class, Weft.keyOf(box) + "2")
+                        .call(() -> Node.REGISTRY.remove().add("line")),
+                "[line] 0");
     }
 
     @Test
     void aFutureRunsACallbackObject() throws Exception {
         log().toACallback();
-        beside(() -> work(() -> Node.GO.await(1, TimeUnit.HOURS) && Node.LATER.complete("line") && Node.DONE.complete(true)));
+        beside(() -> work(
+                () -> Node.GO.await(1, TimeUnit.HOURS) && Node.LATER.complete("line") && Node.DONE.complete(true)));
         assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[line] 0");
     }
 

@@ -1,7 +1,5 @@
 package dev.weft.tests;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -275,7 +275,11 @@ class OverlapTest {
         }
 
         synchronized String show() {
-            return crate.label + crate.items + crate.byOwner + crate.queue + Arrays.deepToString(crate.rows.toArray())
+            return crate.label
+                    + crate.items
+                    + crate.byOwner
+                    + crate.queue
+                    + Arrays.deepToString(crate.rows.toArray())
                     + spoiler;
         }
     }

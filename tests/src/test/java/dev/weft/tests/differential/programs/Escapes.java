@@ -1,7 +1,5 @@
 package dev.weft.tests.differential.programs;
 
-import java.util.TimerTask;
-import java.util.Timer;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -135,8 +135,8 @@ final class Bodies implements Application {
     }
 
     @Override
-    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field) {
-        return values.merge(body, base, before, field);
+    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields) {
+        return values.merge(body, base, before, fields);
     }
 
     @Override
@@ -151,7 +151,24 @@ final class Bodies implements Application {
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
-        return catalog.filling(body, () -> values.restore(body, state, keep));
+        long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
+        space.escapes.replaced(Identity.require(body), replaced);
+        return replaced;
+    }
+
+    @Override
+    public long differing(Object body, byte[] state, long fields) {
+        return values.differing(body, state, fields);
+    }
+
+    @Override
+    public long sharing(Object body, byte[] state, long fields) {
+        return Identity.require(body).type.hasParts ? values.sharing(body, state, fields) : fields;
+    }
+
+    @Override
+    public boolean hasCaches(Object body) {
+        return Identity.require(body).type.hasCaches(body);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.weft.values.Values;
 import dev.weft.values.WeakIdentityMap;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -105,10 +106,11 @@ final class Escapes {
     void settle(@Nullable Identity identity, @Nullable Frame frame, Reach reach, boolean giving) {
         search.run(giving && identity != null && identity.type.hasParts ? identity : null, frame, reach);
         if (any()) {
-            reach.tables.keySet().forEach(table -> check(table, frame));
-            reach.routes.forEach((name, whole) -> checkRoute(name, whole, frame));
+            // Copies, since saving runs application code, which may use more statics.
+            List.copyOf(reach.tables.keySet()).forEach(table -> check(table, frame));
+            Map.copyOf(reach.routes).forEach((name, whole) -> checkRoute(name, whole, frame));
         }
-        for (Identity lender : reach.lenders) {
+        for (Identity lender : List.copyOf(reach.lenders)) {
             save(lender, 0, frame, "a method that gave it out");
         }
     }
@@ -293,6 +295,22 @@ final class Escapes {
         }
     }
 
+    /** An undoing has put new objects in these fields. A change to one of the old would never be saved. */
+    void replaced(Identity identity, long fields) {
+        Loose loose = identity.loose;
+        if (loose != null && fields != 0) {
+            loose.replacements.incrementAndGet();
+            Set<Object> state = values.parts(body(identity));
+            for (Object value : loose.parts.toArray()) {
+                Part part = parts.get(value);
+                if (part != null && part.rival == null && !state.contains(value)) {
+                    part.image = values.image(value, false);
+                    part.owner.clear();
+                }
+            }
+        }
+    }
+
     void tie(Identity identity) {
         Outsiders.any = true;
         identity.loosen().tied = true;
@@ -316,9 +334,9 @@ final class Escapes {
     }
 
     private static RefusedError lost(Ref ref, String route) {
-        return new RefusedError(
-                "A part of the state of " + ref + " was changed through " + route + " after the object"
-                        + " had moved or been loaded afresh, so the change cannot be saved. Make it in a method of the object.");
+        return new RefusedError("A part of the state of " + ref + " was changed through " + route + " after the object"
+                + " had moved, been loaded afresh or had writes undone, so the change cannot be saved. Make it in a"
+                + " method of the object.");
     }
 
     static Object body(Identity identity) {

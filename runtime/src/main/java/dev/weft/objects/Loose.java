@@ -28,6 +28,9 @@ final class Loose {
     /** Those of them that may hold parts of the state. */
     final AtomicInteger holding = new AtomicInteger();
 
+    /** How often an undoing has replaced parts of the state. */
+    final AtomicInteger replacements = new AtomicInteger();
+
     /** Whether the sweeper has it. */
     final AtomicBoolean swept = new AtomicBoolean();
 

@@ -43,7 +43,7 @@ final class Search {
         Own own = new Own(giver);
         IdentityHashMap<Object, List<Object>> carried = carried(reach, own);
         String unfinished = null;
-        for (Map.Entry<Object, String> root : reach.roots.entrySet()) {
+        for (Map.Entry<Object, String> root : new IdentityHashMap<>(reach.roots).entrySet()) {
             String route = root.getValue();
             WalkBudget budget = escapes.route(route).budget;
             int limit = Math.max(budget.allowance(), carried.isEmpty() ? 0 : HAND_OVER_STEPS);
@@ -90,7 +90,10 @@ final class Search {
     /** The parts that went into each container that is no part itself. */
     private IdentityHashMap<Object, List<Object>> carried(Reach reach, Owners owners) {
         IdentityHashMap<Object, List<Object>> carried = new IdentityHashMap<>(2);
-        reach.handed.forEach((container, stored) -> {
+        if (reach.handed.isEmpty()) {
+            return carried;
+        }
+        new IdentityHashMap<>(reach.handed).forEach((container, stored) -> {
             List<Object> met = new ArrayList<>();
             if (owners.apply(container) == null) {
                 values.walk(

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.spi.SharedClasses;
+import dev.weft.values.Fields;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -18,11 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
 public final class SharedType {
+    private static final List<Class<?>> TOOLS = List.of(
+            Lock.class, ReadWriteLock.class, Condition.class, Executor.class, Thread.class, AutoCloseable.class);
+
     private static final ClassValue<SharedType> TYPES = new ClassValue<>() {
         @Override
         protected SharedType computeValue(Class<?> type) {
@@ -172,6 +180,18 @@ public final class SharedType {
 
     Object handle(Ref ref) {
         return blank(new Identity(this, ref));
+    }
+
+    /** Whether a transient field holds something that may have been worked out from the state, or lead into it. */
+    boolean hasCaches(Object body) {
+        return transients.stream().anyMatch(field -> {
+            Object value = Fields.read(field, body);
+            return value != null
+                    && !(field.getType().isPrimitive() && value.equals(Fields.read(field, unused)))
+                    && value.getClass() != Object.class
+                    && !Statics.isLogger(field.getType().getName())
+                    && TOOLS.stream().noneMatch(tool -> tool.isInstance(value));
+        });
     }
 
     /** Whether a stamp is out, or any transient field is other than null, zero or false. */

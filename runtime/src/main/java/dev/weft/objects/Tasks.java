@@ -37,7 +37,7 @@ final class Tasks {
     private static boolean any;
 
     /** {@code holdsParts} is false if the task can reach state only through statics and a body's methods. */
-    private record Errand(Identity giver, Frame call, long fields, boolean holdsParts) {}
+    private record Errand(Identity giver, Frame call, long fields, boolean holdsParts, int replacements) {}
 
     private static final class Run {
         final Object task;
@@ -98,7 +98,12 @@ final class Tasks {
         }
         Identity giver = Bodies.identityIn(frame);
         ObjectSpace.current().escapes.tie(giver);
-        return new Errand(giver, frame, frame.lend(), holdsParts);
+        return new Errand(
+                giver,
+                frame,
+                frame.lend(),
+                holdsParts,
+                giver.loosen().replacements.get());
     }
 
     /** An object that can only be a stage of a future, which has no method that checks in, nor a use for identity. */
@@ -201,6 +206,11 @@ final class Tasks {
         space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
         run.reach.forgetEntries();
         if (errand.holdsParts) {
+            if (errand.replacements != errand.giver.loosen().replacements.get()) {
+                throw new RefusedError("A task of " + errand.giver.ref + " may hold a part of its state that was"
+                        + " replaced when another thread's writes were undone, so a change to it cannot be saved. Let the"
+                        + " task call the object's methods, or keep the part in a final field.");
+            }
             try {
                 space.escapes.save(errand.giver, alone ? errand.fields : 0, null, "a task that it had started");
             } catch (RefusedError | RuntimeException e) {

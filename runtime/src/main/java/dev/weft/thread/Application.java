@@ -37,12 +37,27 @@ public interface Application {
     /** The state {@code base}, with these fields as the body has them now. */
     byte[] saveFields(Object body, byte[] base, long fields);
 
+    /** Those of the fields whose values are otherwise than in that state. */
+    default long differing(Object body, byte[] state, long fields) {
+        return fields;
+    }
+
+    /** These fields, and all that have a mutable part in common with them, now or in that state. */
+    default long sharing(Object body, byte[] state, long fields) {
+        return fields;
+    }
+
     /**
-     * The state {@code base}, with what has happened to one field since the state {@code before}. Null if that cannot be
-     * told from the field's earlier changes.
+     * The state {@code base}, with what has happened to these fields since the state {@code before}. Null if that cannot
+     * be told from their earlier changes.
      */
-    default byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field) {
+    default byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields) {
         return null;
+    }
+
+    /** Whether the body has unsaved data that may reflect its state, and that {@link #restore} would leave stale. */
+    default boolean hasCaches(Object body) {
+        return false;
     }
 
     /** For an error's message. */

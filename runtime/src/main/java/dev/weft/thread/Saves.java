@@ -197,19 +197,32 @@ final class Saves {
         }
         try {
             Snapshots.frozen(saver, cell, () -> {
-                long undone = fields.getAsLong() & ~keptFor(cell, culprit);
-                long overwritten = 0;
-                long pending = undone & cell.ofLiving(site, culprit, Saves::pending);
-                for (; pending != 0; pending &= pending - 1) {
-                    long field = Long.lowestOneBit(pending);
-                    overwritten |= unlocked.differs(body, state, field) ? field : 0;
+                long undone = site.app.sharing(body, state, fields.getAsLong()) & ~keptFor(cell, culprit);
+                if (site.app.hasCaches(body) && site.app.differing(body, state, undone) != 0) {
+                    giveUp(cell, culprit);
+                } else {
+                    long overwritten =
+                            site.app.differing(body, state, undone & cell.ofLiving(site, culprit, Saves::pending));
+                    failUsers(cell, culprit, site.app.restore(body, state, ~undone), overwritten);
                 }
-                failUsers(cell, culprit, site.app.restore(body, state, ~undone), overwritten);
                 return cell;
             });
         } catch (RuntimeException | Error e) {
             try (var _ = site.loop.lock()) {
                 site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
+            }
+        }
+    }
+
+    /** The object is loaded afresh, as after a failover. The culprit has an error of its own to throw. */
+    private void giveUp(Cell cell, Strand culprit) {
+        try (var _ = site.loop.lock()) {
+            cell.discarded = true;
+            for (Strand occupant : cell.occupants()) {
+                if (occupant != culprit) {
+                    site.fence.kill(
+                            occupant, "writes to " + cell.ref + " were undone, and its transient fields start again");
+                }
             }
         }
     }

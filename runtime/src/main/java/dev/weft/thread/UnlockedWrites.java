@@ -1,7 +1,6 @@
 package dev.weft.thread;
 
 import dev.weft.RefusedError;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -86,9 +85,8 @@ final class UnlockedWrites {
     void woke(Strand strand) {
         Frame frame = strand.frame;
         if (frame != null && strand.death == null && maySave(frame) && !isExact(frame)) {
-            long both = frame.marked() & unreleased(frame);
-            if (both != 0) {
-                changedEarlier(frame, both & site.app.concurrentFields(frame.body()));
+            if (frame.marked() != 0 && unreleased(frame) != 0) {
+                changedEarlier(frame, frame.marked() & site.app.concurrentFields(frame.body()));
             }
             entered(frame);
         }
@@ -97,7 +95,7 @@ final class UnlockedWrites {
     /** The frame answers for changes to these fields that were made before it noted the state. */
     void changedEarlier(Frame frame, long fields) {
         frame.alias(fields);
-        if ((fields & unreleased(frame)) != 0) {
+        if (fields != 0 && unreleased(frame) != 0) {
             Overlap overlap = overlapOf(frame);
             overlap.setUnsure(frame.cell, overlap.unsure(frame.cell) | fields, 0);
         }
@@ -169,7 +167,8 @@ final class UnlockedWrites {
             }
             deadline = (ownLimit ? now : cell.releaseAwaitedSinceNanos) + PATIENCE_NANOS;
         }
-        frame.strand.await(() -> (overlap.unsure(cell) & unreleased(frame)) == 0
+        frame.strand.await(() -> overlap.unsure(cell) == 0
+                || unreleased(frame) == 0
                 || frame.strand.wakeAt(deadline)
                 || cell.sleep(frame.strand));
     }
@@ -196,42 +195,33 @@ final class UnlockedWrites {
 
     private byte[] encode(Frame frame, Object body, long whole) {
         Cell cell = frame.cell;
+        byte[] base = Objects.requireNonNull(cell.state());
         long others = unreleased(frame);
         if (others == 0) {
             frame.overlap = null;
             // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
             return cell.stains == 0
                     ? site.app.save(body)
-                    : site.app.saveFields(body, Objects.requireNonNull(cell.state()), frame.touched());
+                    : site.app.saveFields(body, base, site.app.sharing(body, base, frame.touched()));
         }
         Overlap overlap = overlapOf(frame);
-        byte[] base = Objects.requireNonNull(cell.state());
-        long own = frame.written | whole | (frame.marked() & ~others);
-        long unsure = 0;
-        for (long both = frame.marked() & ~own; both != 0; both &= both - 1) {
-            long field = Long.lowestOneBit(both);
-            byte[] before = (overlap.unsure(cell) & field) == 0 ? overlap.before : null;
-            if ((before == null || differs(body, before, field)) && differs(body, base, field)) {
-                byte[] merged =
-                        before != null && overlap.isExact(cell) ? site.app.merge(body, base, before, field) : null;
-                base = merged != null ? merged : base;
-                unsure |= merged != null ? 0 : field;
-            }
-        }
-        byte[] state = own == 0 ? base : site.app.saveFields(body, base, own);
+        long contested = site.app.sharing(body, base, others);
+        long both = frame.marked() & contested & ~(frame.written | whole);
+        long undoubted = overlap.before == null ? 0 : both & ~overlap.unsure(cell);
+        long changed = undoubted == 0 ? 0 : site.app.differing(body, Objects.requireNonNull(overlap.before), undoubted);
+        byte[] merged = changed != 0 && overlap.isExact(cell)
+                ? site.app.merge(body, base, Objects.requireNonNull(overlap.before), changed)
+                : null;
+        long unsure = site.app.differing(body, base, (both & ~undoubted) | (merged == null ? changed : 0));
+        // Fields that share a part are saved together, or it would become two.
+        long free = (frame.marked() & ~contested) | whole;
+        long own = frame.written | (free == 0 ? 0 : site.app.sharing(body, base, free));
+        byte[] state = merged != null ? merged : base;
+        state = own == 0 ? state : site.app.saveFields(body, state, own);
         overlap.setUnsure(cell, unsure, frame.changed());
         overlap.before = null;
         frame.alias(unsure);
         return state;
-    }
-
-    /** Whether the field is otherwise in the body than in that state. */
-    boolean differs(Object body, byte[] state, long field) {
-        try {
-            return !Arrays.equals(site.app.saveFields(body, state, field), state);
-        } catch (RefusedError e) {
-            return true;
-        }
     }
 
     private byte @Nullable [] encodeIfPossible(Object body) {

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,41 +77,59 @@ final class FieldState {
         return saved;
     }
 
+    /** See {@link Values#differing}. */
+    long differing(long fields) {
+        long differing = 0;
+        for (BodyField field : all) {
+            if (field.isIn(fields) && !image(field.slot.get(body)).matches(image(field.slot.get(saved)))) {
+                differing |= field.bit;
+            }
+        }
+        return differing;
+    }
+
+    /** See {@link Values#sharing}. */
+    long sharing(long fields) {
+        IdentityHashMap<Object, Long> users = new IdentityHashMap<>();
+        for (BodyField field : all) {
+            partsOf(field).forEach(part -> users.merge(part, field.bit, (some, more) -> some | more));
+        }
+        Set<Long> groups = new HashSet<>(users.values());
+        long closure = fields;
+        for (long known = 0; known != closure; ) {
+            known = closure;
+            for (long group : groups) {
+                closure |= (group & closure) != 0 ? group : 0;
+            }
+        }
+        return closure;
+    }
+
+    /** The field's mutable objects, both the live and the saved. */
+    private List<Object> partsOf(BodyField field) {
+        return field.slot.isReference()
+                ? Stream.of(body, saved)
+                        .flatMap(owner -> image(field.slot.get(owner)).objects().stream())
+                        .filter(this::isMutable)
+                        .toList()
+                : List.of();
+    }
+
     /** A body with the saved state and what has happened to these fields since {@code earlier}, or null if unclear. */
     @Nullable
     Object replay(FieldState earlier, long fields) {
-        long whole = 0;
+        Set<Object> others = identitySet();
+        all.stream().filter(field -> !field.isIn(fields)).forEach(field -> others.addAll(partsOf(field)));
+        Merge merge = new Merge(kinds, others);
         for (BodyField field : all) {
-            if (!field.isIn(fields)) {
-                continue;
-            }
-            Object then = field.slot.get(saved);
-            Object before = field.slot.get(earlier.saved);
-            Object now = field.slot.get(body);
-            if (image(before).matches(image(now))) {
-                continue;
-            }
-            // Fields past the 62nd share a bit, and cannot be chosen one by one.
-            if (field.bit > 0 && (image(then).matches(image(before)) || JdkTypes.isVariable(now))) {
-                whole |= field.bit;
-                continue;
-            }
-            Merge merge = new Merge(kinds);
-            if (!merge.apply(then, before, now)) {
-                return null;
-            }
-            // Saved copies and live objects must not stand for one and the same part.
-            all.stream().filter(other -> other != field).forEach(other -> merge.left.add(other.slot.get(body)));
-            Set<Object> rest = identitySet();
-            rest.addAll(merge.entered.keySet());
-            rest.addAll(image(merge.left.stream().filter(value -> value != now).toArray())
-                    .objects());
-            if (image(merge.taken.toArray()).objects().stream()
-                    .anyMatch(part -> isMutable(part) && rest.contains(part))) {
+            Slot slot = field.slot;
+            if (field.isIn(fields)
+                    && !merge.variable(
+                            slot.get(saved), slot.get(earlier.saved), slot.get(body), () -> slot.copy(body, saved))) {
                 return null;
             }
         }
-        return merge(whole);
+        return merge.isConsistent() ? saved : null;
     }
 
     /** See {@link Values#restore}. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Heap {
     /** The JDK's other classes keep nothing for the application, or lead to the whole JVM. */
-    private static final Set<String> CONTAINERS =
-            Set.of("java.util", "java.util.concurrent", "java.util.concurrent.atomic", "java.util.function");
+    private static final Set<String> CONTAINERS = Set.of(
+            "java.util", "java.util.concurrent", "java.util.concurrent.atomic", "java.util.function", "java.beans");
 
     private static final int ELEMENTS_PER_STEP = 16;
 

@@ -4,6 +4,7 @@ import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,22 +24,34 @@ final class Merge {
 
     private final Kinds kinds;
 
-    /** The live objects that have been entered, with their earlier selves. */
-    final IdentityHashMap<Object, Object> entered = new IdentityHashMap<>();
+    /** Objects that other fields lead to. They are changed in place, so that they stay shared. */
+    private final Set<Object> shared;
 
-    private int depth;
+    /** The live objects that have been entered, with their earlier selves. */
+    private final IdentityHashMap<Object, Object> entered = new IdentityHashMap<>();
 
     /** The live elements that went into the saved value, and those that did not. */
-    final List<@Nullable Object> taken = new ArrayList<>();
+    private final List<@Nullable Object> taken = new ArrayList<>();
 
-    final List<@Nullable Object> left = new ArrayList<>();
+    private final List<@Nullable Object> left = new ArrayList<>();
+    private int depth;
 
-    Merge(Kinds kinds) {
+    Merge(Kinds kinds, Set<Object> shared) {
         this.kinds = kinds;
+        this.shared = shared;
     }
 
-    /** Changes {@code saved}, which is of no use afterwards if this returns false. */
-    boolean apply(@Nullable Object saved, @Nullable Object before, @Nullable Object now) {
+    /** Whether no part is in the result twice, once as a saved copy and once as itself. */
+    boolean isConsistent() {
+        Set<Object> copied = Collections.newSetFromMap(new IdentityHashMap<>());
+        copied.addAll(Image.of(kinds, left.toArray()).objects());
+        return Image.of(kinds, taken.toArray()).objects().stream()
+                .noneMatch(part -> !kinds.of(part.getClass()).is(Kind.IMMUTABLE)
+                        && (copied.contains(part) || shared.contains(part) || entered.containsKey(part)));
+    }
+
+    /** Changes {@code saved} in place. It is of no use afterwards if this returns false. */
+    private boolean apply(@Nullable Object saved, @Nullable Object before, @Nullable Object now) {
         if (saved == null
                 || before == null
                 || now == null
@@ -147,12 +160,13 @@ final class Merge {
             return true;
         }
         for (int i = 0; i < before.length; i++) {
-            if (!isKept(before[i], now[i])) {
-                if (i >= old.length || !same(old[i], before[i]) || !(saved instanceof List<@Nullable Object> list)) {
-                    return false;
-                }
-                taken.add(now[i]);
-                list.set(i, now[i]);
+            int index = i;
+            if (!isKept(before[i], now[i])
+                    && !(i < old.length
+                            && same(old[i], before[i])
+                            && saved instanceof List<@Nullable Object> list
+                            && element(old[i], before[i], now[i], () -> list.set(index, now[index])))) {
+                return false;
             }
         }
         List<@Nullable Object> added = Arrays.asList(now).subList(before.length, now.length);
@@ -161,7 +175,7 @@ final class Merge {
     }
 
     /** A place that has a name or a key, so that the three values in it stand for one another. */
-    private boolean variable(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
+    boolean variable(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
         return element(saved, before, now, take) || apply(saved, before, now);
     }
 
@@ -170,12 +184,22 @@ final class Merge {
         if (isKept(before, now)) {
             return true;
         }
-        if (same(saved, before) || isFrozen(now) || JdkTypes.isVariable(now)) {
+        boolean same = same(saved, before);
+        if (same && (leadsToShared(saved) || leadsToShared(now))) {
+            return apply(saved, before, now);
+        }
+        if (same || isFrozen(now) || JdkTypes.isVariable(now)) {
             taken.add(now);
             take.run();
             return true;
         }
         return false;
+    }
+
+    private boolean leadsToShared(@Nullable Object value) {
+        return !shared.isEmpty()
+                && !hasNoIdentity(value)
+                && Image.of(kinds, value).objects().stream().anyMatch(shared::contains);
     }
 
     private boolean isKept(@Nullable Object before, @Nullable Object now) {

@@ -108,10 +108,22 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field) {
+    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields) {
         List<BodyField> all = bodyFields.get(body.getClass());
-        Object merged = new FieldState(kinds, all, body, base).replay(new FieldState(kinds, all, body, before), field);
+        Object merged = new FieldState(kinds, all, body, base).replay(new FieldState(kinds, all, body, before), fields);
         return merged == null ? null : save(merged);
+    }
+
+    @Override
+    public long differing(Object body, byte[] state, long fields) {
+        return fields == 0 ? 0 : new FieldState(kinds, bodyFields.get(body.getClass()), body, state).differing(fields);
+    }
+
+    @Override
+    public long sharing(Object body, byte[] state, long fields) {
+        return kinds.ofBody(body.getClass()).references.length < 2
+                ? fields
+                : new FieldState(kinds, bodyFields.get(body.getClass()), body, state).sharing(fields);
     }
 
     @Override

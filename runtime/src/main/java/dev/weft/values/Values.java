@@ -18,12 +18,16 @@ public interface Values {
     @Nullable
     Object[] read(In in);
 
-    /** See {@link dev.weft.thread.Application} for these six. */
+    /** See {@link dev.weft.thread.Application} for these eight. */
     byte[] save(Object body);
 
     byte[] saveFields(Object body, byte[] base, long fields);
 
-    byte @Nullable [] merge(Object body, byte[] base, byte[] before, long field);
+    long differing(Object body, byte[] state, long fields);
+
+    long sharing(Object body, byte[] state, long fields);
+
+    byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields);
 
     String fieldNames(Object body, long fields);
 

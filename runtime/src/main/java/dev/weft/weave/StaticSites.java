@@ -32,7 +32,11 @@ final class StaticSites {
     StaticSites(MethodWeaver site) {
         this.site = site;
         for (int i = 0; !site.isNamed(Names.INITIALISER) && i < site.listing.size(); i++) {
-            if (site.listing.at(i) instanceof FieldInstruction access && mayLeadToState(i, access)) {
+            if (site.listing.at(i) instanceof InvokeInstruction call
+                    && call.owner().name().equalsString("java/lang/System")
+                    && call.name().equalsString("getProperties")) {
+                sites.put(i, site("reaching", "the system properties"));
+            } else if (site.listing.at(i) instanceof FieldInstruction access && mayLeadToState(i, access)) {
                 String name = "the static " + Names.dotted(access.owner().asInternalName()) + "."
                         + access.name().stringValue();
                 int call = access.opcode() == Opcode.GETSTATIC ? keyedCall(i) : -1;

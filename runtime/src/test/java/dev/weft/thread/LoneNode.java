@@ -160,6 +160,9 @@ final class LoneNode implements AutoCloseable {
             case "saveFields" ->
                 ((Long) arguments[2] & 1) == 0 ? arguments[1] : new byte[] {((Counter) arguments[0]).value};
             case "merge" -> new byte[] {((Counter) arguments[0]).value};
+            case "sharing" -> arguments[2];
+            case "differing" ->
+                ((Counter) arguments[0]).value == ((byte[]) arguments[1])[0] ? 0L : (Long) arguments[2] & 1;
             case "concurrentFields" -> 0L;
             case "restore" -> {
                 if (restoreFails) {

@@ -9,6 +9,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.beans.PropertyChangeSupport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -44,6 +45,7 @@ class EscapeTest {
         static final BlockingQueue<Job> QUEUE = new LinkedBlockingQueue<>();
         static final Mailbox MAILBOX = new Mailbox();
         static final Registry REGISTRY = new Registry(0);
+        static final PropertyChangeSupport BEANS = new PropertyChangeSupport("node");
         static volatile boolean finished;
 
         private Node() {}
@@ -118,6 +120,15 @@ class EscapeTest {
 
         void toACrowd() {
             Crowd.ALL.keep(lines);
+        }
+
+        void toABeanListener() {
+            List<String> alias = lines;
+            Node.BEANS.addPropertyChangeListener(_ -> alias.add("line"));
+        }
+
+        void fire() {
+            Node.BEANS.firePropertyChange("level", 1, 2);
         }
 
         void toACallback() {
@@ -278,5 +289,17 @@ class EscapeTest {
     void aLambdaOfTheObjectGoesOnAfterItsSignal() throws Exception {
         log().startALambdaThatNeverEnds();
         assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[] 1");
+    }
+
+    @Test
+    void aCallFiresABeanListener() throws Exception {
+        Log log = log();
+        log.toABeanListener();
+        assertOutlivesAHaltAfter(
+                () -> {
+                    log.fire();
+                    return null;
+                },
+                "[line] 0");
     }
 }

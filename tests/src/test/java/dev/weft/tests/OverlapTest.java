@@ -15,6 +15,7 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -296,5 +297,101 @@ class OverlapTest {
         store.change();
         undo(holder, pause);
         assertThat(store.show()).isEqualTo("old[free]{all=[free]}[second][[0], [1]]null");
+    }
+
+    @Shared
+    static class Book {
+        private final Map<String, int[]> byName = new TreeMap<>(Map.of("a", new int[2]));
+        private final List<int[]> open = new ArrayList<>(byName.values());
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            open.getFirst()[0]++;
+            open.add(new int[0]);
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        void change() {
+            byName.get("a")[1]++;
+        }
+
+        synchronized String show() {
+            return Arrays.deepToString(open.toArray()) + (open.getFirst() == byName.get("a")) + spoiler;
+        }
+    }
+
+    @Test
+    void aPartThatTwoFieldsShareStaysOne() throws Exception {
+        Book book = Weft.get(Book.class, "book");
+        for (int changes = 0; changes < 2; changes++) {
+            Box pause = Box.fresh();
+            LogicalThread<?> holder = start(() -> {
+                book.hold(pause);
+                return null;
+            });
+            pause.awaitCount(1);
+            if (changes > 0) {
+                book.change();
+            }
+            undo(holder, pause);
+            assertThat(book.show()).isEqualTo("[[0, " + changes + "]]truenull");
+        }
+    }
+
+    @Shared
+    static class Index {
+        private final List<Object> names = new ArrayList<>();
+        private transient Set<Object> known;
+
+        synchronized boolean add(Object name, boolean spoil) {
+            if (known == null) {
+                known = new HashSet<>(names);
+            }
+            return known.add(name) && names.add(spoil ? new ThreadLocal<>() : name);
+        }
+    }
+
+    @Test
+    void aTransientCacheDoesNotOutliveAnUndoing() {
+        Index index = Weft.get(Index.class, "index");
+        assertThatThrownBy(() -> index.add("a", true)).isInstanceOf(RefusedError.class);
+        assertThat(index.add("a", false)).isTrue();
+    }
+
+    @Shared
+    static class Lender {
+        private List<Object> items = new ArrayList<>();
+
+        synchronized void lend() {
+            Lent.keep(items);
+        }
+
+        synchronized void spoil() {
+            items.add("undone");
+            items = new ArrayList<>(List.of(new ThreadLocal<>()));
+        }
+
+        synchronized void addThroughTheStatic() {
+            Lent.list.add("lost");
+        }
+    }
+
+    private static final class Lent {
+        static List<Object> list = List.of();
+
+        static void keep(List<Object> kept) {
+            list = kept;
+        }
+    }
+
+    @Test
+    void aPartThatAnUndoingHasReplacedCannotBeChanged() {
+        Lender lender = Weft.get(Lender.class, "lender");
+        lender.lend();
+        assertThatThrownBy(lender::spoil).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(lender::addThroughTheStatic)
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContainingAll("Lent.list", "undone");
     }
 }

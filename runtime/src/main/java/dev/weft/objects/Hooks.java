@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -302,6 +303,11 @@ public final class Hooks {
         Hold hold = new Hold(ObjectSpace.current().threads, identity.ref);
         hold.threads().enter(identity.ref);
         return hold;
+    }
+
+    /** Stands in for the JVM's locking of what {@link #enter} returned. */
+    public static void requireLock(@Nullable Object locked) {
+        Objects.requireNonNull(locked, "Cannot enter synchronized block because the lock is null");
     }
 
     /** Before the JVM unlocks, unless an exception is under way. */

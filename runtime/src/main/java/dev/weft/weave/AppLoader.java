@@ -36,8 +36,8 @@ public final class AppLoader extends URLClassLoader {
 
     /** A loader that weaves every class that it defines. */
     public static ClassLoader weaving(ClassPath classPath) {
-        Hierarchy hierarchy =
-                new Hierarchy(name -> isBuiltIn(name) ? builtIn(name) : classPath.read(name), RUNTIME, new Ancestors());
+        Hierarchy hierarchy = new Hierarchy(
+                name -> isBuiltIn(name) ? builtIn(name) : classPath.read(name), RUNTIME, new Ancestors(), true);
         return new AppLoader(classPath, new Weaver(hierarchy), hierarchy.scan(classPath));
     }
 

@@ -34,9 +34,16 @@ final class Hierarchy implements ClassHierarchyResolver {
     private final Function<String, byte @Nullable []> wovenClasses;
     private final ClassLoader otherClasses;
     private final Ancestors ancestors;
+    private final boolean clusterOnly;
     private final Map<String, ClassInfo> infos = new ConcurrentHashMap<>();
 
-    Hierarchy(Function<String, byte @Nullable []> wovenClasses, ClassLoader otherClasses, Ancestors ancestors) {
+    /** @param clusterOnly false if the classes may also run in process, where a shared class has plain instances */
+    Hierarchy(
+            Function<String, byte @Nullable []> wovenClasses,
+            ClassLoader otherClasses,
+            Ancestors ancestors,
+            boolean clusterOnly) {
+        this.clusterOnly = clusterOnly;
         this.wovenClasses = wovenClasses;
         this.otherClasses = otherClasses;
         this.ancestors = ancestors;
@@ -136,6 +143,11 @@ final class Hierarchy implements ClassHierarchyResolver {
             }
         }
         return false;
+    }
+
+    /** Whether every value of this static type, but null, is a shared object. Null stands for an unknown type. */
+    boolean isAlwaysShared(@Nullable ClassDesc type) {
+        return clusterOnly && type != null && type.isClassOrInterface() && isShared(Names.of(type));
     }
 
     boolean isShareable(String name) {

@@ -12,11 +12,10 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ClassDesc;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +25,17 @@ import org.jspecify.annotations.Nullable;
  * for a shared object, {@link Hooks#enter} gives a fresh object that nobody contends for. The compiler's handler around
  * a block covers its own {@code monitorexit}, and would loop if a hook threw there. So that range is cut short at the
  * instruction, and {@link Hooks#exited} comes after it, still within every outer range.
+ *
+ * <p>Where the lock is known to be shared, the instructions go altogether: a thread that parks with a JVM monitor takes
+ * the JVM's slow path back, one frame at a time.
  */
 final class MonitorSites {
     private final MethodWeaver site;
     private final Listing listing;
     private final CodeBuilder code;
 
-    /** The locals that hold swapped operands. */
-    private final Set<Integer> swapped = new HashSet<>();
+    /** The locals that hold swapped operands, and for each whether it may ever hold a plain object. */
+    private final Map<Integer, Boolean> swapped = new HashMap<>();
 
     /** For each woven {@code monitorexit}, the range that ends with it, if any. */
     private final Map<Integer, Optional<Cut>> exits = new HashMap<>();
@@ -56,10 +58,11 @@ final class MonitorSites {
         this.done = code.newLabel();
         for (int i = 0; i < listing.size(); i++) {
             if (opensBlock(listing, i)) {
-                swapped.add(((StoreInstruction) listing.elements.get(listing.next(i))).slot());
+                Operands.Value lock = site.operands.input(listing.next(i), 0);
+                swapped.merge(slotAt(listing.next(i)), mayBePlain(lock.type), Boolean::logicalOr);
             } else if (is(listing, i, Opcode.MONITOREXIT)
                     && listing.at(listing.previous(i)) instanceof LoadInstruction load
-                    && swapped.contains(load.slot())) {
+                    && swapped.containsKey(load.slot())) {
                 exits.put(i, rangeEndingWith(i).map(range -> new Cut(range, code.newLabel())));
             }
         }
@@ -81,6 +84,21 @@ final class MonitorSites {
         return listing.at(index) instanceof Instruction instruction && instruction.opcode() == opcode;
     }
 
+    private boolean mayBePlain(@Nullable ClassDesc type) {
+        return !site.owner.hierarchy.isAlwaysShared(type);
+    }
+
+    private int slotAt(int index) {
+        return listing.at(index) instanceof LoadInstruction load
+                ? load.slot()
+                : ((StoreInstruction) listing.elements.get(index)).slot();
+    }
+
+    /** For a block's monitor instruction, which follows the use of its local. */
+    private boolean needsJvmLock(int index) {
+        return swapped.getOrDefault(slotAt(listing.previous(index)), true);
+    }
+
     private Optional<ExceptionCatch> rangeEndingWith(int exit) {
         return listing.catches.stream()
                 .filter(range -> listing.covers(range, exit))
@@ -92,7 +110,12 @@ final class MonitorSites {
         if (wraps) {
             code.aload(0);
             site.hook("enter");
-            code.dup().astore(holdSlot).monitorenter().labelBinding(start);
+            if (mayBePlain(site.owner.desc)) {
+                code.dup().astore(holdSlot).monitorenter();
+            } else {
+                code.astore(holdSlot);
+            }
+            code.labelBinding(start);
         }
     }
 
@@ -105,6 +128,9 @@ final class MonitorSites {
                 && !opensBlock(listing, listing.previous(listing.previous(index)))) {
             code.dup();
             site.hook("requireUnshared");
+        } else if (is(listing, index, Opcode.MONITORENTER) && !needsJvmLock(index)) {
+            site.hook("requireLock");
+            return true;
         } else if (exits.containsKey(index)) {
             exit(index, exits.get(index).orElse(null));
             return true;
@@ -136,15 +162,18 @@ final class MonitorSites {
 
     private void exit(int index, @Nullable Cut cut) {
         boolean normal = cut != null && listing.position(cut.range().handler()) > index;
-        exit(normal, cut == null ? code.newLabel() : cut.end());
+        exit(normal, needsJvmLock(index), cut == null ? code.newLabel() : cut.end());
     }
 
-    private void exit(boolean normal, Label rangeEnd) {
+    private void exit(boolean normal, boolean jvmLock, Label rangeEnd) {
         if (normal) {
             code.dup();
             site.hook("releasing");
         }
-        code.dup().monitorexit().labelBinding(rangeEnd);
+        if (jvmLock) {
+            code.dup().monitorexit();
+        }
+        code.labelBinding(rangeEnd);
         site.hook(normal ? "exited" : "exitedAbruptly");
     }
 
@@ -155,14 +184,14 @@ final class MonitorSites {
         Label end = code.newLabel();
         if (returns) {
             code.labelBinding(done).aload(holdSlot);
-            exit(true, end);
+            exit(true, mayBePlain(site.owner.desc), end);
             code.return_(TypeKind.from(site.method.methodTypeSymbol().returnType()));
         } else {
             code.labelBinding(end);
         }
         Label handler = code.newBoundLabel();
         code.aload(holdSlot);
-        exit(false, code.newLabel());
+        exit(false, mayBePlain(site.owner.desc), code.newLabel());
         code.athrow().exceptionCatchAll(start, end, handler);
     }
 }

@@ -66,7 +66,8 @@ public final class Transformer implements ClassFileTransformer {
         return new Hierarchy(
                 name -> isWoven(name) ? Hierarchy.classFile(Objects.requireNonNull(weak.get()), name) : null,
                 SYSTEM,
-                ancestors);
+                ancestors,
+                false);
     }
 
     private boolean isWoven(String name) {

@@ -1,5 +1,6 @@
 package dev.weft.model;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -37,7 +38,7 @@ public final class Ref implements Writable {
             throw new IllegalArgumentException("a key takes at most " + MAX_KEY_BYTES + " bytes, not " + text.length);
         }
         // UTF-8 turns half a surrogate pair into '?', which would give two keys one object.
-        if (indexOf(text, '?', 0) >= 0 && !new String(text, StandardCharsets.UTF_8).equals(key)) {
+        if (Bytes.indexOf(text, '?', 0) >= 0 && !new String(text, StandardCharsets.UTF_8).equals(key)) {
             throw new IllegalArgumentException("a key must be valid Unicode, and this one has an unpaired surrogate");
         }
         byte[] bytes = Arrays.copyOf(prefix, prefix.length + text.length);
@@ -55,11 +56,11 @@ public final class Ref implements Writable {
     }
 
     public String type() {
-        return new String(bytes, 0, indexOf(bytes, 0, 0), StandardCharsets.UTF_8);
+        return new String(bytes, 0, Bytes.indexOf(bytes, 0, 0), StandardCharsets.UTF_8);
     }
 
     public String key() {
-        int from = indexOf(bytes, 0, 0) + 1;
+        int from = Bytes.indexOf(bytes, 0, 0) + 1;
         return new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8);
     }
 
@@ -79,22 +80,22 @@ public final class Ref implements Writable {
 
     /** Keys with the same first non-empty {@code {tag}} share a shard, whatever their classes. */
     public int shard(int shards) {
-        int open = indexOf(bytes, '{', 0);
-        int close = open < 0 ? -1 : indexOf(bytes, '}', open);
+        int open = Bytes.indexOf(bytes, '{', 0);
+        int close = open < 0 ? -1 : Bytes.indexOf(bytes, '}', open);
         long placed = close > open + 1 ? hash(bytes, open + 1, close) : hash;
         return (int) Math.unsignedMultiplyHigh(placed, shards);
     }
 
     /** The hash of a ref whose bytes are the given range. */
     public static long hash(byte[] bytes, int from, int to) {
-        In in = new In(bytes, from, to - from);
         long hash = (long) to - from;
-        while (in.remaining() >= 8) {
-            hash = mix(hash ^ in.i64());
+        int at = from;
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            hash = mix(hash ^ Bytes.i64(bytes, at));
         }
         long tail = 0;
-        while (in.remaining() > 0) {
-            tail = tail << 8 | in.u8();
+        for (; at < to; at++) {
+            tail = tail << 8 | (bytes[at] & 0xFF);
         }
         return mix(mix(hash ^ tail)) | 1L << 31;
     }
@@ -102,15 +103,6 @@ public final class Ref implements Writable {
     private static long mix(long value) {
         long mixed = (value ^ value >>> 32) * 0x9E3779B97F4A7C15L;
         return (mixed ^ mixed >>> 29) * 0xBF58476D1CE4E5B9L;
-    }
-
-    private static int indexOf(byte[] bytes, int wanted, int from) {
-        for (int i = from; i < bytes.length; i++) {
-            if (bytes[i] == wanted) {
-                return i;
-            }
-        }
-        return -1;
     }
 
     @Override

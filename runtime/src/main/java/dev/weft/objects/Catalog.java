@@ -5,6 +5,7 @@ import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.values.Values;
+import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
@@ -30,11 +31,7 @@ final class Catalog implements Values.References {
 
     SharedType typeOf(Ref ref) {
         byte[] bytes = ref.bytes();
-        int end = 0;
-        while (bytes[end] != 0) {
-            end++;
-        }
-        long hash = Ref.hash(bytes, 0, end);
+        long hash = Ref.hash(bytes, 0, Bytes.indexOf(bytes, 0, 0));
         SharedType type = types.get(hash);
         if (type == null || !ref.startsWith(type.prefix)) {
             type = find(ref.type());

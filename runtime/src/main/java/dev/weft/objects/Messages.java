@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import dev.weft.wire.Scratch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +23,21 @@ final class Messages {
     static final Object[] NO_ARGUMENTS = {};
 
     private final Values values;
+    private final Scratch scratch = new Scratch();
 
     Messages(Values values) {
         this.values = values;
     }
 
     byte[] request(Operation operation, @Nullable Object[] arguments) {
-        Out out = new Out().i64(operation.id);
+        Out out = scratch.take().i64(operation.id);
         if (arguments.length > 0) {
             for (int i = 0; i < arguments.length; i++) {
                 arguments[i] = Borrowed.unwrap(arguments[i]);
             }
             values.write(out, arguments, operation.argumentsName);
         }
-        return out.toBytes();
+        return scratch.finish(out);
     }
 
     /** Reads what follows the ID. */
@@ -65,9 +67,9 @@ final class Messages {
     }
 
     private byte[] reply(byte kind, Object value, String what) {
-        Out out = new Out().u8(kind);
+        Out out = scratch.take().u8(kind);
         values.write(out, new Object[] {value}, what);
-        return out.toBytes();
+        return scratch.finish(out);
     }
 
     static boolean isThrown(byte[] reply) {

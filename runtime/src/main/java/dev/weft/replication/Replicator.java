@@ -87,6 +87,14 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public void expect(Ref ref) {
+        Replica replica = replicas.length == 0 ? null : replicas[ref.shard(replicas.length)];
+        if (replica != null) {
+            replica.copy().expect(ref);
+        }
+    }
+
+    @Override
     public byte @Nullable [] read(int shard, Ref ref) {
         return served(shard).copy().read(ref);
     }

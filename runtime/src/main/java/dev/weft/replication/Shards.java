@@ -12,6 +12,9 @@ public interface Shards {
     /** The term that writes get now. It may rise during service, and then nothing written before is lost. */
     int term(int shard);
 
+    /** Says that the value will soon be read or written, if its shard is served here. Only speed depends on it. */
+    default void expect(Ref ref) {}
+
     /** A copy of the newest value written, saved or not. */
     byte @Nullable [] read(int shard, Ref ref);
 

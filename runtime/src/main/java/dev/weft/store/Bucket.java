@@ -1,8 +1,10 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,10 +198,14 @@ final class Bucket {
 
     /** Each entry's unsigned hash, shifted left by 31, with its slot in the low bits; ascending. */
     long[] inHashOrder() {
+        return inOrderOf(this::hash);
+    }
+
+    private long[] inOrderOf(IntUnaryOperator rank) {
         long[] order = new long[count];
         for (int slot = 0, next = 0; slot < slots.length; slot++) {
             if (slots[slot] != 0) {
-                order[next++] = Integer.toUnsignedLong(hash(slot)) << 31 | slot;
+                order[next++] = Integer.toUnsignedLong(rank.applyAsInt(slot)) << 31 | slot;
             }
         }
         Arrays.sort(order);
@@ -267,18 +273,20 @@ final class Bucket {
         int roomy = needed + needed / 16;
         int wanted = roomy > PAGE_BYTES || roomy == 0 ? roomy : Math.min(PAGE_BYTES, Integer.highestOneBit(roomy) * 2);
         boolean suits = roomy <= data.length && data.length <= wanted;
-        byte[] old = suits ? Arrays.copyOf(data, end) : data;
+        byte[] old = data;
         if (!suits) {
             data = new byte[wanted];
         }
         end = 0;
-        for (int slot = 0; slot < slots.length; slot++) {
-            if (slots[slot] != 0) {
-                int span = span(old, entry(slot));
+        // In the order in which they lie, so that an entry never lands on one that has yet to move.
+        for (long next : inOrderOf(this::entry)) {
+            int slot = (int) (next & Integer.MAX_VALUE);
+            int span = span(old, entry(slot));
+            if (old != data || entry(slot) != end) {
                 System.arraycopy(old, entry(slot), data, end, span);
                 slots[slot] = (long) hash(slot) << 32 | (end + 1);
-                end += span;
             }
+            end += span;
         }
     }
 

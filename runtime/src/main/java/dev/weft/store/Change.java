@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ final class Change {
         if (Delta.check(steps, bucket.value(slot).length(), length) && table.resize(bucket, slot, length)) {
             Delta.apply(steps, null, bucket.writableValue(slot));
         } else {
-            Slice value = Slice.of(new byte[length]);
+            Slice value = table.draft(length);
             Delta.apply(steps, bucket.value(slot), value);
             table.put(hash, key, value, true);
         }

@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.loop.Loop;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Bytes;
 import java.util.TreeMap;
 
 /** All that the log stands for, and how far back in the log each part starts. */

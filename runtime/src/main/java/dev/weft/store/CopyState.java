@@ -1,5 +1,7 @@
 package dev.weft.store;
 
+import dev.weft.wire.Bytes;
+
 /** What the log says of one shard copy. */
 final class CopyState {
     final Table table;

@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Bytes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;

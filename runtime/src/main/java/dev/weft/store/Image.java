@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.weft.store;
 
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
@@ -235,6 +236,7 @@ public final class LogStore implements Store, Closeable {
 
         @Override
         public byte @Nullable [] read(Ref ref) {
+            lookahead.fetch();
             Slice value = state.table.get(Table.hash(ref.hash()), Slice.of(ref.bytes()));
             return value == null ? null : value.toBytes();
         }
@@ -256,12 +258,20 @@ public final class LogStore implements Store, Closeable {
 
         @Override
         public void describe(Ref ref, byte @Nullable [] value, Out change) {
+            lookahead.fetch();
             Change.describe(state.table, ref, value, change);
         }
 
         @Override
         public void expect(byte[] change, int offset, int length) {
-            lookahead.add(state.table, new Slice(change, offset, length));
+            if (length > 0) {
+                lookahead.add(state.table, (int) Change.hash(new Slice(change, offset, length)));
+            }
+        }
+
+        @Override
+        public void expect(Ref ref) {
+            lookahead.add(state.table, Table.hash(ref.hash()));
         }
 
         @Override

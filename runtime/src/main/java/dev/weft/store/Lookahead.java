@@ -3,7 +3,7 @@ package dev.weft.store;
 import java.util.Arrays;
 
 /**
- * Brings the entries of changes that are about to be applied into the processor's cache. One search is a chain of four
+ * Brings the entries that are about to be read or changed into the processor's cache. One search is a chain of four
  * misses, each of which waits for the last; taking each step for many keys at once lets the misses overlap.
  */
 final class Lookahead {
@@ -17,17 +17,21 @@ final class Lookahead {
     @SuppressWarnings("unused") // keeps the compiler from dropping the reads
     private long sink;
 
-    void add(Table table, Slice change) {
-        if (change.length() > 0) {
-            tables[size] = table;
-            hashes[size++] = (int) Change.hash(change);
-            if (size == MOST) {
-                fetch();
-            }
+    void add(Table table, int hash) {
+        tables[size] = table;
+        hashes[size++] = hash;
+        if (size == MOST) {
+            fetch();
         }
     }
 
     void fetch() {
+        if (size > 0) {
+            fetchAll();
+        }
+    }
+
+    private void fetchAll() {
         long sum = 0;
         for (int i = 0; i < size; i++) {
             buckets[i] = tables[i].bucket(hashes[i]);

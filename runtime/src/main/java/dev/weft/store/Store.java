@@ -100,6 +100,9 @@ public interface Store {
         /** Says that this change is about to be applied. Only speed depends on it. */
         void expect(byte[] change, int offset, int length);
 
+        /** Says that this value is about to be read or changed. Only speed depends on it. */
+        void expect(Ref ref);
+
         /**
          * Applies a change that was described against the same value as this copy has, and takes the stamp. A change of
          * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, and changes nothing.

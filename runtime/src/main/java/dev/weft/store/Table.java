@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Table {
     private static final int MAX_DEPTH = 20;
 
     private Bucket[] directory = {new Bucket(0)};
+    private byte[] draft = Bytes.NONE;
     private int depth;
     private int buckets = 1;
     private long size;
@@ -54,6 +56,15 @@ final class Table {
         Bucket bucket = bucket(hash);
         int slot = bucket.find(hash, key);
         return slot < 0 ? null : bucket.value(slot);
+    }
+
+    /** Room to make a value in, for a {@link #put} that keeps the array. Only a large one needs its own. */
+    Slice draft(int length) {
+        if (length > Bucket.MAX_INLINE) {
+            return Slice.of(new byte[length]);
+        }
+        draft = draft.length < length ? new byte[2 * length] : draft;
+        return new Slice(draft, 0, length);
     }
 
     /** With {@code keepArray}, the value is a whole array that the caller gives up. */

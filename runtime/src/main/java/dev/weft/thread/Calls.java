@@ -150,6 +150,9 @@ final class Calls {
             return;
         }
         strand.outcall.reply = message.reply();
+        if (strand.held != null) {
+            site.willUse(strand.held.ref); // its release probably comes next
+        }
         warnIfOverloaded(strand);
         strand.arrive(message.baggage());
 
@@ -170,6 +173,7 @@ final class Calls {
         }
         strand.footprint = call.footprint();
         strand.incoming = call;
+        site.willUse(call.ref());
         strand.caller = from;
         warnIfOverloaded(strand);
 

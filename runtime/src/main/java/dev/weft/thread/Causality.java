@@ -1,7 +1,6 @@
 package dev.weft.thread;
 
 import dev.weft.membership.View;
-import dev.weft.model.Stamp;
 import java.util.ArrayDeque;
 
 /**
@@ -136,7 +135,7 @@ final class Causality {
         }
         // A log survives as a prefix, so a record need not name the earlier ones of its own.
         int term = cell.borrowed ? -1 : site.shards().term(cell.shard);
-        Deps deps = cell.seen.filter((shard, stamp) -> shard != cell.shard || Stamp.term(stamp) != term);
+        Deps deps = cell.seen.without(cell.shard, term);
         return history.then(state, deps, site.ledger.unsaved);
     }
 

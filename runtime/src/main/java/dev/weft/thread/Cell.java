@@ -20,6 +20,9 @@ final class Cell {
     /** The shard's term when the cell was opened. It orders fencing tokens, and names a loan. */
     final int term;
 
+    /** Its monitor's name, or 0 until {@link Strand#nameOf} has worked it out. */
+    long name;
+
     /** Operations in progress, holds and stains. The cell stays on this node while there are any. */
     int users;
 

@@ -75,10 +75,10 @@ final class Deps implements Writable {
     }
 
     Deps union(Deps other) {
-        if (other == this || other.isEmpty()) {
+        if (other == this || covers(other)) {
             return this;
         }
-        if (isEmpty()) {
+        if (other.covers(this)) {
             return other;
         }
         long[] merged = new long[2 * (size + other.size)];
@@ -90,6 +90,30 @@ final class Deps implements Writable {
             merged[length + 1] = Math.max(mine <= theirs ? stamp(i++) : 0, theirs <= mine ? other.stamp(j++) : 0);
         }
         return new Deps(merged, length / 2);
+    }
+
+    private boolean covers(Deps other) {
+        for (int i = 0, j = 0; j < other.size; j++) {
+            while (key(i) < other.key(j)) {
+                i++;
+            }
+            if (key(i) != other.key(j) || stamp(i) < other.stamp(j)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Without the entry for that shard and term. */
+    Deps without(int shard, int term) {
+        for (int i = 0; i < size; i++) {
+            if (shard(i) == shard && Stamp.term(stamp(i)) == term) {
+                long[] kept = Arrays.copyOf(pairs, 2 * size - 2);
+                System.arraycopy(pairs, 2 * i + 2, kept, 2 * i, kept.length - 2 * i);
+                return new Deps(kept, size - 1);
+            }
+        }
+        return this;
     }
 
     /** The entries that the other set does not stand for. */
@@ -106,21 +130,19 @@ final class Deps implements Writable {
 
     /** Asks about each entry once, in order. Gives this very set if all stay. */
     Deps filter(Filter filter) {
-        int first = 0;
-        while (first < size && filter.keeps(shard(first), stamp(first))) {
-            first++;
-        }
-        if (first == size) {
-            return this;
-        }
-        long[] kept = Arrays.copyOf(pairs, 2 * size - 2);
-        int count = first;
-        for (int i = first + 1; i < size; i++) {
+        long[] kept = pairs;
+        int count = 0;
+        for (int i = 0; i < size; i++) {
             if (filter.keeps(shard(i), stamp(i))) {
-                System.arraycopy(pairs, 2 * i, kept, 2 * count++, 2);
+                if (count < i) {
+                    kept = kept == pairs ? Arrays.copyOf(pairs, 2 * (count + size - i)) : kept;
+                    kept[2 * count] = pairs[2 * i];
+                    kept[2 * count + 1] = pairs[2 * i + 1];
+                }
+                count++;
             }
         }
-        return count == 0 ? NONE : new Deps(kept, count);
+        return count == size ? this : count == 0 ? NONE : new Deps(kept, count);
     }
 
     boolean any(Filter filter) {

@@ -33,13 +33,14 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
     static History decode(byte[] stored, Deps.Filter unsaved) {
         int trailer = new In(stored, stored.length - 4, 4).i32();
         int length = stored.length - 4 - trailer;
-        List<Version> versions = trailer == 0 ? List.of() : new ArrayList<>(2);
+        List<Version> versions = List.of();
         Deps recorded = Deps.NONE;
         for (In in = new In(stored, length, trailer); in.remaining() > 0; ) {
             Deps added = Deps.read(in).filter(unsaved);
             if (added.isEmpty() && versions.isEmpty()) {
                 in.skip(in.count());
             } else {
+                versions = versions.isEmpty() ? new ArrayList<>(2) : versions;
                 versions.add(new Version(added, in.bytes()));
                 recorded = recorded.union(added);
             }
@@ -48,13 +49,15 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
     }
 
     byte[] encode() {
-        Out out = new Out(state.length + 4 + 128 * versions.size()).raw(state, 0, state.length);
-        for (Version version : versions) {
-            version.added.write(out);
-            out.bytes(version.undo);
+        Out trailer = new Out(4 + 96 * versions.size());
+        for (int i = 0; i < versions.size(); i++) {
+            versions.get(i).added.write(trailer);
+            trailer.bytes(versions.get(i).undo);
         }
-        out.i32(out.size() - state.length);
-        return out.size() == out.array().length ? out.array() : out.toBytes();
+        trailer.i32(trailer.size());
+        byte[] stored = Arrays.copyOf(state, state.length + trailer.size());
+        System.arraycopy(trailer.array(), 0, stored, state.length, trailer.size());
+        return stored;
     }
 
     /** The history after one more write. Versions that can no longer be void are left out. */
@@ -66,9 +69,12 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
         if (first == versions.size() && deps.isEmpty()) {
             return of(next);
         }
+        byte[] undo = Patch.between(next, state);
+        if (first == versions.size()) {
+            return new History(next, List.of(new Version(deps, undo)), deps);
+        }
         List<Version> kept = new ArrayList<>(versions.subList(first, versions.size()));
-        Deps covered = kept.isEmpty() ? Deps.NONE : recorded;
-        kept.add(new Version(deps.beyond(covered), Patch.between(next, state)));
+        kept.add(new Version(deps.beyond(recorded), undo));
         return new History(next, kept, deps);
     }
 

@@ -59,11 +59,35 @@ final class Ledger {
         long slowStamp;
     }
 
-    final Deps.Filter unsaved = (shard, stamp) -> fate(shard, stamp) != Fate.SAVED;
-    final Deps.Filter lost = (shard, stamp) -> fate(shard, stamp) == Fate.LOST;
+    private enum Trait {
+        UNSAVED,
+        LOST,
+        DOUBTFUL
+    }
+
+    /** One class for all three, so that the compiler can inline it into {@link Deps}. */
+    private final class Test implements Deps.Filter {
+        private final Trait trait;
+
+        Test(Trait trait) {
+            this.trait = trait;
+        }
+
+        @Override
+        public boolean keeps(int shard, long stamp) {
+            if (trait == Trait.DOUBTFUL) {
+                return isDoubtful(shard, stamp);
+            }
+            Fate fate = fate(shard, stamp);
+            return trait == Trait.LOST ? fate == Fate.LOST : fate != Fate.SAVED;
+        }
+    }
+
+    final Deps.Filter unsaved = new Test(Trait.UNSAVED);
+    final Deps.Filter lost = new Test(Trait.LOST);
 
     /** Of unsaved records, those that are lost or may well be. */
-    final Deps.Filter doubtful = this::isDoubtful;
+    final Deps.Filter doubtful = new Test(Trait.DOUBTFUL);
 
     private final Site site;
     private final Int2ObjectLinkedOpenHashMap<Watch> watches = new Int2ObjectLinkedOpenHashMap<>();
@@ -101,9 +125,10 @@ final class Ledger {
         if (Stamp.index(stamp) == 0 || (stamp <= saved[shard] && Stamp.term(saved[shard]) == term)) {
             return Fate.SAVED;
         }
-        if (term == terms[shard]) {
-            return Fate.OPEN;
-        }
+        return term == terms[shard] ? Fate.OPEN : fateInOtherTerm(shard, term, stamp);
+    }
+
+    private Fate fateInOtherTerm(int shard, int term, long stamp) {
         long cut = site.serves(shard) && term < site.shards().term(shard)
                 ? site.shards().saved(shard, term)
                 : cuts.get(termKey(shard, term));

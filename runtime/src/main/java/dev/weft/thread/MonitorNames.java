@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -32,10 +33,9 @@ public final class MonitorNames {
         long v1 = key1 ^ 0x646f72616e646f6dL;
         long v2 = key0 ^ 0x6c7967656e657261L;
         long v3 = key1 ^ 0x7465646279746573L;
-        In in = new In(bytes);
         int words = bytes.length / Long.BYTES;
         for (int round = 0; round <= words + FINAL_ROUNDS; round++) {
-            long word = round < words ? in.i64() : round == words ? lastWord(in, bytes.length) : 0;
+            long word = round < words ? Bytes.i64(bytes, round * Long.BYTES) : round == words ? lastWord(bytes) : 0;
             v2 ^= round == words + 1 ? 0xff : 0;
             v3 ^= word;
             v0 += v1;
@@ -52,10 +52,10 @@ public final class MonitorNames {
         return (v0 ^ v1 ^ v2 ^ v3) | 1;
     }
 
-    private static long lastWord(In in, long length) {
-        long word = length << 56;
-        for (int shift = 0; in.remaining() > 0; shift += Byte.SIZE) {
-            word |= (long) in.u8() << shift;
+    private static long lastWord(byte[] bytes) {
+        long word = (long) bytes.length << 56;
+        for (int at = bytes.length & -Long.BYTES; at < bytes.length; at++) {
+            word |= (bytes[at] & 0xFFL) << (at % Long.BYTES * Byte.SIZE);
         }
         return word;
     }

@@ -28,7 +28,7 @@ final class Monitors {
                 if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
                     return false;
                 }
-                strand.footprint.push(site.self, strand.nameOf(cell.ref));
+                strand.footprint.push(site.self, strand.nameOf(cell));
                 return true;
             });
         } catch (ThreadFailedError e) {
@@ -61,7 +61,7 @@ final class Monitors {
             site.saves.release(strand, cell);
         } finally {
             try (var _ = site.loop.lock()) {
-                strand.footprint.pop(strand.nameOf(cell.ref));
+                strand.footprint.pop(strand.nameOf(cell));
                 if (strand.death == null) {
                     Causality.part(strand, cell);
                     free(strand, cell);

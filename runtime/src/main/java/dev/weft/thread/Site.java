@@ -112,6 +112,12 @@ final class Site {
         return !shards().congested(shard) && !exports.holdsWrites();
     }
 
+    void willUse(Ref ref) {
+        if (shards != null) {
+            shards.expect(ref);
+        }
+    }
+
     long write(int shard, Ref ref, byte @Nullable [] value) {
         exports.beforeWrite(shard, ref);
         return shards().write(shard, ref, value);

@@ -270,8 +270,17 @@ final class Strand implements Loop.Gate {
     }
 
     /** The monitor's name in the footprint. */
+    @SuppressWarnings("ReferenceEquality") // only a short cut
     long nameOf(Ref ref) {
-        return site.runtime.monitorNames.of(ref);
+        Cell own = frame == null ? null : frame.cell;
+        return own != null && own.ref == ref ? nameOf(own) : site.runtime.monitorNames.of(ref);
+    }
+
+    long nameOf(Cell cell) {
+        if (cell.name == 0) {
+            cell.name = site.runtime.monitorNames.of(cell.ref);
+        }
+        return cell.name;
     }
 
     /** The incarnation on which the thread holds the monitor, or 0. */

@@ -40,9 +40,6 @@ final class ObjectKind extends Kind {
     /** Null until an object of this class is read with a field that the class does not have. */
     private volatile @Nullable CarriedFields carried;
 
-    /** What the last state of this class took; a hint, raced on purpose. */
-    int lastSize = 64;
-
     private ObjectKind(
             Class<?> type,
             Layout layout,

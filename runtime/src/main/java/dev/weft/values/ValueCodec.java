@@ -2,13 +2,12 @@ package dev.weft.values;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.lang.ref.SoftReference;
+import dev.weft.wire.Scratch;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +23,10 @@ public final class ValueCodec implements Values {
     /** A synchronized collection is read without its lock, which a parked thread may hold; a torn read is retried. */
     private static final int SAVE_ATTEMPTS = 64;
 
-    private static final int MAX_SIZE_HINT = 1 << 12;
-
     private final Kinds kinds;
     private final Heap heap;
 
-    /** The buffer of the last large save, which the next need not grow again. Whoever uses it takes it out. */
-    private final AtomicReference<@Nullable SoftReference<Out>> spare = new AtomicReference<>();
+    private final Scratch scratch = new Scratch();
 
     private final ClassValue<Boolean> concurrent = new ClassValue<>() {
         @Override
@@ -68,7 +64,7 @@ public final class ValueCodec implements Values {
     public byte[] save(Object body) {
         ObjectKind kind = kinds.ofBody(body.getClass());
         for (int attempt = 1; ; attempt++) {
-            Out out = kind.lastSize < MAX_SIZE_HINT ? new Out(kind.lastSize + 32) : takeSpare();
+            Out out = scratch.take();
             try {
                 new GraphWriter(kinds, out, MAX_STATE_BYTES, new Object[] {body}).writeBody(body, kind);
             } catch (ConcurrentModificationException e) {
@@ -78,23 +74,8 @@ public final class ValueCodec implements Values {
                 throw new Unfit("another thread keeps changing one of its collections. Use a concurrent collection", e)
                         .refusal("cannot save " + body.getClass().getName());
             }
-            kind.lastSize = Math.min(out.size(), MAX_SIZE_HINT);
-            byte[] state = out.toBytes();
-            if (state.length >= MAX_SIZE_HINT) {
-                spare.set(new SoftReference<>(out));
-            }
-            return state;
+            return scratch.finish(out);
         }
-    }
-
-    private Out takeSpare() {
-        SoftReference<Out> kept = spare.getAndSet(null);
-        Out out = kept == null ? null : kept.get();
-        if (out == null) {
-            return new Out(2 * MAX_SIZE_HINT);
-        }
-        out.truncate(0);
-        return out;
     }
 
     @Override

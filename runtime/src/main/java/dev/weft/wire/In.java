@@ -28,14 +28,18 @@ public final class In {
     }
 
     public int i32() {
-        return (int) Out.INT.get(bytes, skip(4));
+        return Bytes.i32(bytes, skip(4));
     }
 
     public long i64() {
-        return (long) Out.LONG.get(bytes, skip(8));
+        return Bytes.i64(bytes, skip(8));
     }
 
     public long varint() {
+        return position < limit && bytes[position] >= 0 ? bytes[position++] : longVarint();
+    }
+
+    private long longVarint() {
         long value = 0;
         for (int shift = 0; shift < 64; shift += 7) {
             int next = u8();
@@ -51,7 +55,7 @@ public final class In {
     public int count() {
         long value = varint();
         if (value < 0 || value > Integer.MAX_VALUE) {
-            throw new IllegalArgumentException("malformed input: a count of " + value);
+            throw badCount(value);
         }
         return (int) value;
     }
@@ -73,11 +77,19 @@ public final class In {
     /** Passes over that many bytes, and returns where in {@link #array} they start. */
     public int skip(int length) {
         if (length < 0 || length > limit - position) {
-            throw new IllegalArgumentException(
-                    "malformed input: " + length + " bytes wanted, " + remaining() + " left");
+            throw endsBefore(length);
         }
         position += length;
         return position - length;
+    }
+
+    // Apart, so that the compiler finds the methods above small enough to inline.
+    private IllegalArgumentException endsBefore(int length) {
+        return new IllegalArgumentException("malformed input: " + length + " bytes wanted, " + remaining() + " left");
+    }
+
+    private static IllegalArgumentException badCount(long value) {
+        return new IllegalArgumentException("malformed input: a count of " + value);
     }
 
     public int position() {

@@ -1,15 +1,10 @@
 package dev.weft.wire;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A growing buffer that messages, records and values are written to. Fixed-width numbers are little-endian. */
 public final class Out {
-    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes;
     private int size;
@@ -34,14 +29,14 @@ public final class Out {
 
     public Out i32(int value) {
         reserve(4);
-        INT.set(bytes, size, value);
+        Bytes.setI32(bytes, size, value);
         size += 4;
         return this;
     }
 
     public Out i64(long value) {
         reserve(8);
-        LONG.set(bytes, size, value);
+        Bytes.setI64(bytes, size, value);
         size += 8;
         return this;
     }
@@ -49,11 +44,14 @@ public final class Out {
     /** Seven bits a byte; a negative number takes ten. */
     public Out varint(long value) {
         reserve(10);
+        byte[] to = bytes;
+        int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            bytes[size++] = (byte) (rest | 0x80);
+            to[at++] = (byte) (rest | 0x80);
         }
-        bytes[size++] = (byte) rest;
+        to[at] = (byte) rest;
+        size = at + 1;
         return this;
     }
 
@@ -75,7 +73,7 @@ public final class Out {
 
     /** Overwrites four bytes written earlier, such as a length that was not yet known. */
     public void setI32(int offset, int value) {
-        INT.set(bytes, offset, value);
+        Bytes.setI32(bytes, offset, value);
     }
 
     public int size() {
@@ -98,7 +96,11 @@ public final class Out {
     /** Makes room for that many more bytes. */
     public void reserve(int more) {
         if (more > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+            grow(more);
         }
+    }
+
+    private void grow(int more) {
+        bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
     }
 }

@@ -1,0 +1,58 @@
+package dev.weft.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** Little-endian numbers at any offset of an array. */
+public final class Bytes {
+    public static final byte[] NONE = {};
+
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final long ONES = 0x0101010101010101L;
+
+    private Bytes() {}
+
+    public static int i32(byte[] bytes, int offset) {
+        return (int) INT.get(bytes, offset);
+    }
+
+    public static void setI32(byte[] bytes, int offset, int value) {
+        INT.set(bytes, offset, value);
+    }
+
+    public static long i64(byte[] bytes, int offset) {
+        return (long) LONG.get(bytes, offset);
+    }
+
+    public static void setI64(byte[] bytes, int offset, long value) {
+        LONG.set(bytes, offset, value);
+    }
+
+    /** The first place from that one on that holds the byte, or -1. It looks at eight at a time. */
+    public static int indexOf(byte[] bytes, int wanted, int from) {
+        int at = from;
+        for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+            long others = i64(bytes, at) ^ (wanted * ONES);
+            long zeros = (others - ONES) & ~others & (ONES << 7);
+            if (zeros != 0) {
+                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+            }
+        }
+        for (; at < bytes.length; at++) {
+            if ((bytes[at] & 0xFF) == wanted) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    public static int checksum(byte[] bytes, int offset, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+}

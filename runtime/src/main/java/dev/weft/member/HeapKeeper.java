@@ -10,10 +10,13 @@ public final class HeapKeeper {
     private static final long LOOK_NANOS = 100_000_000;
     private static final long LEAST_GROWTH_BYTES = 12 << 20;
 
-    /** After a cycle it rests this many times as long, so a small heap with much garbage is not collected without end. */
-    private static final int REST_PER_CYCLE = 12;
+    /** After a cycle it rests this many times as long, since many parked threads make a cycle dear however small they are. */
+    private static final int REST_PER_CYCLE = 40;
 
-    private static final long LONGEST_REST_NANOS = 3_000_000_000L;
+    private static final long LONGEST_REST_NANOS = 12_000_000_000L;
+
+    /** Growth by this much more ends a rest. */
+    private static final long REST_BYTES = 512 << 20;
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -35,13 +38,14 @@ public final class HeapKeeper {
             LockSupport.parkNanos(START_LOOK_NANOS);
             live = used() - live > Math.max(START_GROWTH_BYTES, live / 4) ? collect() : live;
         }
-        while (true) {
+        for (long restUntil = System.nanoTime(); ; ) {
             LockSupport.parkNanos(LOOK_NANOS);
             live = Math.min(live, used());
-            if (used() - live > Math.max(LEAST_GROWTH_BYTES, live)) {
-                long start = System.nanoTime();
+            long start = System.nanoTime();
+            if (used() - live > Math.max(LEAST_GROWTH_BYTES, live) + (start - restUntil < 0 ? REST_BYTES : 0)) {
                 live = collect();
-                LockSupport.parkNanos(Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (System.nanoTime() - start)));
+                long end = System.nanoTime();
+                restUntil = end + Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (end - start));
             }
         }
     }

@@ -7,9 +7,11 @@ import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * P6. A started thread with a frame on a process that dies or stays out of reach is over within 5 s, for any origin that
@@ -21,6 +23,7 @@ public final class FailuresAreReportedInTime implements Observer {
     private final Timeline timeline;
     private final Weather weather;
     private final Map<Step, Place> frames = new LinkedHashMap<>();
+    private final Set<Step> returned = new HashSet<>();
 
     public FailuresAreReportedInTime(Timeline timeline, Weather weather) {
         this.timeline = timeline;
@@ -40,24 +43,39 @@ public final class FailuresAreReportedInTime implements Observer {
         frames.remove(step);
     }
 
+    @Override
+    public void returned(Step step, Place place) {
+        returned.add(step);
+    }
+
     private void struck(Weather.Storm storm) {
         frames.values().removeIf(place -> !place.stack().process.isAlive());
         frames.forEach((step, place) -> {
             if (storm.fault.silences() && storm.hosts.contains(place.host())) {
-                timeline.after(LIMIT_NANOS, () -> check(step.plan, place, storm));
+                timeline.after(LIMIT_NANOS, () -> check(step, place, storm));
             }
         });
     }
 
-    private void check(Plan plan, Place lost, Weather.Storm storm) {
+    /** Whether the call that made the step's frame has come back to its caller. */
+    private boolean hasLeft(Step step) {
+        boolean makesFrame = step.kind == Step.Kind.CALL || step.kind == Step.Kind.VISIT;
+        return makesFrame ? returned.contains(step) : step.parent != null && hasLeft(step.parent);
+    }
+
+    private void check(Step step, Place lost, Weather.Storm storm) {
+        Plan plan = step.plan;
         long now = timeline.now();
         SimProcess origin = Objects.requireNonNull(plan.origin).stack().process;
-        if (plan.isDone() || !origin.isAlive() || (lost.stack().process.isAlive() && !storm.lastsUntil(now))) {
+        // After a pause that ends in time, the thread may leave the process before another fault kills that.
+        boolean spared =
+                !storm.lastsUntil(now) && (lost.stack().process.isAlive() || (hasLeft(step) && !storm.fault.kills()));
+        if (plan.isDone() || !origin.isAlive() || spared) {
             return;
         }
         long due = weather.storms().getLast().start + LIMIT_NANOS;
         if (due > now) {
-            timeline.after(due - now, () -> check(plan, lost, storm));
+            timeline.after(due - now, () -> check(step, lost, storm));
         } else if (!weather.froze(origin.host, now - LIMIT_NANOS)) {
             timeline.fail("P6", plan + " has no error 5 s after " + storm.fault + " of " + lost.host());
         }

@@ -57,6 +57,14 @@ public enum Fault {
 
     /** Whether its hosts are dead or wholly out of reach while it lasts. */
     public boolean silences() {
-        return this == KILL || this == PAUSE || this == MACHINE || this == POWER_CUT || this == ISOLATE;
+        return kills() || this == PAUSE || this == ISOLATE;
+    }
+
+    /** Whether its hosts die as it begins. */
+    public boolean kills() {
+        return switch (this) {
+            case KILL, MACHINE, POWER_CUT, DISK_EMPTY, DISK_OLD, DISK_CORRUPT -> true;
+            default -> false;
+        };
     }
 }

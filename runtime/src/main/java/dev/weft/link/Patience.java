@@ -9,11 +9,11 @@ import java.util.concurrent.TimeUnit;
  */
 enum Patience {
     FEW_MEMBERS(750, 1_250, 1_500),
-    MANY_MEMBERS(2_000, 3_000, 3_000);
+    MANY_MEMBERS(1_500, 3_000, 3_000);
 
     private static final int MOST_THAT_ARE_FEW = 32;
 
-    /** Until a probe, when only an answer is awaited. What is left of a caller's 4 s is the peer's time to respond. */
+    /** Until a probe, when only an answer is awaited. That leaves the peer at least a lease of its caller's 4 s. */
     final long unansweredNanos;
 
     /** The least time from the first probe to a complaint. */

@@ -140,12 +140,12 @@ class ReliableLinksTest {
     }
 
     @Test
-    void amongManyMembersACallCostsTwoPacketsAndTwoMoreForEachTwoSecondsOfWaiting() {
+    void amongManyMembersACallCostsTwoPacketsAndTwoMoreForEachProbe() {
         beAmongMany();
         long before = world.packets;
         a.links.expect(2, 1);
         a.send(2, Lane.THREADS, 1);
-        world.runMillis(3_900);
+        world.runMillis(2_900);
         b.send(1, Lane.THREADS, 1);
         world.runMillis(5);
         a.links.expect(2, -1);
@@ -182,9 +182,9 @@ class ReliableLinksTest {
         world.mutedPort = 1;
         a.links.expect(2, 1);
         a.send(2, Lane.THREADS, 1);
-        world.runMillis(1_900);
+        world.runMillis(1_400);
         b.send(1, Lane.THREADS, 1);
-        world.runMillis(2_200);
+        world.runMillis(2_700);
         assertThat(a.received(2, Lane.THREADS)).hasSize(1);
         assertThat(a.links.silenceNanos(2)).isGreaterThanOrEqualTo(4_000_000_000L);
         world.runMillis(1_000);

@@ -154,7 +154,8 @@ final class Site {
         }
         switch (message) {
             // The caller watches the link of an outstanding call, and a late interrupt is sent by other ways.
-            case Call _, Return _, Chase _, Underway _, Troubled _, Interrupt _, Overloaded _ -> links.sendUnwatched(to, lane, message);
+            case Call _, Return _, Chase _, Underway _, Troubled _, Interrupt _, Overloaded _ ->
+                links.sendUnwatched(to, lane, message);
             default -> links.send(to, lane, message);
         }
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -29,6 +30,11 @@ final class Leadership {
     /** Each epoch costs a message to every member, so a large cluster gets fewer: at 4,000 members, ten a second. */
     private static final long GAP_NANOS_PER_MEMBER = 25_000;
 
+    /** Moving shards takes dozens of rounds of reports, and no caller waits for them. So they alone go far slower. */
+    private static final long PLACING_GAP_NANOS_PER_MEMBER = 750_000;
+
+    private static final long LONGEST_PLACING_GAP_NANOS = 300 * Timing.MILLI;
+
     /** Only the newest fence can become stable, so a stream of condemnations gives each barrier this long to end. */
     private static final int CONDEMN_HOLD_TICKS = Ticks.ofMillis(500);
 
@@ -40,13 +46,14 @@ final class Leadership {
     private final Barrier barrier;
     private final Complaints complaints;
 
-    private final Set<Command> queued = new LinkedHashSet<>();
+    private final SequencedSet<Command> queued = new LinkedHashSet<>();
     private final Set<Command> condemnations = new LinkedHashSet<>();
 
     /** The tick at which the entry in flight was proposed, or 0. */
     private long inFlightSince;
 
     private long nextProposalAt;
+    private long nextPlacingAt;
     private boolean awake;
     private boolean over;
 
@@ -59,6 +66,7 @@ final class Leadership {
         barrier = new Barrier(watch);
         complaints = new Complaints(watch);
         nextProposalAt = loop.nanoTime();
+        nextPlacingAt = nextProposalAt;
     }
 
     void take(PeerMessage.Request request) {
@@ -118,11 +126,20 @@ final class Leadership {
             }
         }
         batch.addAll(complaints.verdicts(state, now));
-        if (!batch.isEmpty()) {
-            inFlightSince = watch.now();
-            nextProposalAt =
-                    loop.nanoTime() + GAP_NANOS_PER_MEMBER * state.members().size();
-            consensus.propose(Codec.bytes(new LogEntry.Batch(batch)));
+        if (loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Command.Place.class::isInstance)) {
+            batch.reversed().forEach(queued::addFirst);
+        } else if (!batch.isEmpty()) {
+            propose(batch);
         }
+    }
+
+    private void propose(List<Command> batch) {
+        int members = state.members().size();
+        long placingGap = Math.min(PLACING_GAP_NANOS_PER_MEMBER * members, LONGEST_PLACING_GAP_NANOS);
+        inFlightSince = watch.now();
+        nextProposalAt = loop.nanoTime() + GAP_NANOS_PER_MEMBER * members;
+        nextPlacingAt = loop.nanoTime() + placingGap;
+        loop.schedule(placingGap, this::wake);
+        consensus.propose(Codec.bytes(new LogEntry.Batch(batch)));
     }
 }

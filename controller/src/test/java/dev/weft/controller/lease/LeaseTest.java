@@ -325,6 +325,23 @@ class LeaseTest {
         world.await(3_000, () -> cluster.status().shardsServed() == layout.count());
     }
 
+    @Test
+    void amongManyMembersAStreamOfShardReportsMakesFewEpochs() {
+        for (int i = 0; i < 200; i++) {
+            cluster.client("client-" + i, "app");
+        }
+        cluster.settle();
+        Layout layout = (Layout) a.view().shards();
+        long before = a.view().epoch();
+        for (int shard = 0; shard < layout.count(); shard++) {
+            Report report = new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0);
+            List.of(a, b, c).forEach(node -> node.client.place(Codec.bytes(report)));
+            world.run(20);
+        }
+        world.await(1_000, () -> cluster.status().shardsServed() == layout.count());
+        assertThat(a.view().epoch() - before).isLessThanOrEqualTo(layout.count() / 4);
+    }
+
     private void assertStableSoonAfterKilling(Member victim, long millis) {
         long old = victim.client.self();
         victim.host.kill();

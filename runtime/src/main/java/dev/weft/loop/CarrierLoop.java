@@ -44,7 +44,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     private final Consumer<Throwable> onBug;
     private final LoopLock lock = new LoopLock();
-    private final Scheduler scheduler = new Scheduler(this::wake, this::fail);
+    private final Scheduler scheduler = new Scheduler(this::wake, lock, this::fail);
     private final Thread thread = scheduler.newLoopThread(this::live);
     private final ManualIoEventLoop sockets;
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();

@@ -36,6 +36,10 @@ final class LoopLock implements Loop.Held {
         VirtualThreads.unpin();
     }
 
+    boolean isAwaitedBy(Thread thread) {
+        return lock.hasQueuedThread(thread);
+    }
+
     boolean isHeldByCurrentThread() {
         return lock.isHeldByCurrentThread();
     }

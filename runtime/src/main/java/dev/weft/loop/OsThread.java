@@ -3,6 +3,7 @@ package dev.weft.loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,11 @@ import java.nio.file.Path;
 final class OsThread {
     private final long javaId;
     private final Path stat;
+
+    /** Looked up once, and not on the way to a loop's start. */
+    private static final class Bean {
+        static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    }
 
     private OsThread(long javaId, Path stat) {
         this.javaId = javaId;
@@ -28,7 +34,7 @@ final class OsThread {
     }
 
     long cpuNanos() {
-        return ManagementFactory.getThreadMXBean().getThreadCpuTime(javaId);
+        return Bean.THREADS.getThreadCpuTime(javaId);
     }
 
     /** How long it has had a core, and how long it has waited for one. */

@@ -95,10 +95,10 @@ final class Scheduler {
     private int readyHelpers = 1;
 
     /** {@code wakeLoop} ends the loop thread's wait for sockets, if it is in one. */
-    Scheduler(Runnable wakeLoop, Consumer<Throwable> onBug) {
+    Scheduler(Runnable wakeLoop, LoopLock lock, Consumer<Throwable> onBug) {
         this.wakeLoop = wakeLoop;
         this.pool = new CarrierPool(this::work, onBug);
-        this.watchdog = new Watchdog(this, onBug);
+        this.watchdog = new Watchdog(this, lock, onBug);
     }
 
     /** The thread that the leader alternates with. It yields to let the ready threads run. */

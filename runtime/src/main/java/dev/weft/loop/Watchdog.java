@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * <ol>
  *   <li>After a slice the stretch is <b>overdue</b>: {@link Attention} goes up, and woven code yields at its next poll.
  *   <li>If the thread then blocks or computes without yielding, it is in library code or pinned, and the carrier is
- *       <b>stuck</b>: another takes its role. A carrier that only waits for a core is left alone.
+ *       <b>stuck</b>: another takes its role. A carrier that only waits for a core, or for the loop lock, is left alone.
  *   <li>If so many are stuck that nothing else may run, and that lasts, they may be waiting for a thread in the queue.
  *       More are allowed, slowly.
  * </ol>
@@ -34,6 +34,7 @@ final class Watchdog {
     private static final long JAM_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Scheduler scheduler;
+    private final LoopLock lock;
     private final Thread thread;
     private volatile boolean worked;
     private volatile boolean asleep;
@@ -43,7 +44,8 @@ final class Watchdog {
     private long alertUntilTick;
     private long unjammedAt;
 
-    Watchdog(Scheduler scheduler, Consumer<Throwable> onBug) {
+    Watchdog(Scheduler scheduler, LoopLock lock, Consumer<Throwable> onBug) {
+        this.lock = lock;
         this.scheduler = scheduler;
         this.thread = Thread.ofPlatform()
                 .name("weft-watchdog")
@@ -130,7 +132,7 @@ final class Watchdog {
                 carrier.toggle(stretch, Carrier.OVERDUE);
             }
         } else if (overdue) {
-            if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS || os.isBlocked()) {
+            if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS || (!awaitsLoopLock(carrier) && os.isBlocked())) {
                 scheduler.pool.relieve(carrier, stretch);
                 alert();
             }
@@ -140,6 +142,12 @@ final class Watchdog {
             carrier.cpuNanosWhenOverdue = os.cpuNanos();
         }
         return true;
+    }
+
+    /** Its successor would wait for the same holder, and take a share of the cores from it. */
+    private boolean awaitsLoopLock(Carrier carrier) {
+        Task task = carrier.task;
+        return task != null && lock.isAwaitedBy(task.thread);
     }
 
     private void relieveJam(long now) {

@@ -53,6 +53,7 @@ final class OtherThreads {
     }
 
     void interrupt(ThreadId thread) {
+        loop.hurry(Thread.currentThread()); // it may have to wait for saves first
         beforeActingOnAnother();
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer

@@ -110,7 +110,7 @@ public final class Member implements AutoCloseable {
                         ? null
                         : LogStore.open(loop, folder, options.config().id().toString(), options.name());
                 if (options.app().loader() instanceof AppLoader loader) {
-                    loader.loadSharedClasses();
+                    loader.loadAhead();
                 }
             }
             try (var _ = loop.lock()) {

@@ -46,11 +46,12 @@ public final class AppLoader extends URLClassLoader {
         return new AppLoader(classPath, null, List.of());
     }
 
-    /** Weaves and defines the shared classes ahead of their first calls. Runs none of their code. */
-    public void loadSharedClasses() {
-        for (String name : sharedClasses) {
+    /** Weaves, defines and verifies the classes that the first calls are likely to need. Runs none of their code. */
+    public void loadAhead() {
+        for (String name : LikelyClasses.of(sharedClasses, classPath.names())) {
             try {
-                loadClass(Names.dotted(name));
+                // Reflection links the class.
+                var _ = loadClass(Names.dotted(name)).getDeclaredConstructors();
             } catch (ClassNotFoundException | LinkageError _) {
                 // Whoever uses the class is told.
             }

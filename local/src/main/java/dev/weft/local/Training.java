@@ -1,11 +1,14 @@
 package dev.weft.local;
 
 import dev.weft.rehearsal.Rehearsal;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Takes a small cluster through calls, an interrupt and a crash, while a controller and a node record what they load. */
 final class Training {
@@ -24,7 +27,7 @@ final class Training {
     private Training() {}
 
     /** Leaves the caches in the folder, or throws. */
-    static void run(Path folder) throws InterruptedException {
+    static void run(Path folder) throws IOException, InterruptedException {
         try (Scratch scratch = new Scratch("weft-prepare-")) {
             ClusterSpec spec = ClusterSpec.of(
                             NODES, List.of(Installation.current().app("weft-kestrel")))
@@ -37,7 +40,6 @@ final class Training {
                         }
                     });
             LocalCluster cluster = LocalCluster.upWithoutPreparing(scratch.dir(), spec, Lifetime.OWNED, _ -> {});
-            cluster.kill(VICTIM);
             perform(cluster);
             cluster.stop(List.copyOf(RECORDERS.keySet()));
             if (!RECORDERS.values().stream().map(folder::resolve).allMatch(Files::exists)) {
@@ -52,12 +54,16 @@ final class Training {
         return List.of("-XX:AOTCacheOutput=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining");
     }
 
-    private static void perform(LocalCluster cluster) throws InterruptedException {
+    private static void perform(LocalCluster cluster) throws IOException, InterruptedException {
         Process client = Lifetime.OWNED.start(withoutUserOptions(cluster.client("understudy", Rehearsal.UNDERSTUDY))
-                .redirectErrorStream(true)
-                .redirectOutput(cluster.dir().resolve("logs/understudy.log").toFile()));
+                .redirectError(cluster.dir().resolve("logs/understudy.log").toFile()));
+        CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS).execute(client::destroyForcibly);
         try (Undo _ = new Undo(() -> client.destroyForcibly().onExit().join())) {
-            if (!client.waitFor(LIMIT) || client.exitValue() != 0) {
+            if (client.getInputStream().read() >= 0) {
+                cluster.kill(VICTIM);
+            }
+            client.getOutputStream().close();
+            if (client.waitFor() != 0) {
                 throw new UserError("a trial cluster did not work");
             }
         }

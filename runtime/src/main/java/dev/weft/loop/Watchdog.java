@@ -132,7 +132,8 @@ final class Watchdog {
                 carrier.toggle(stretch, Carrier.OVERDUE);
             }
         } else if (overdue) {
-            if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS || (!awaitsLoopLock(carrier) && os.isBlocked())) {
+            if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS
+                    || (!awaitsLoopLock(carrier) && os.isBlocked())) {
                 scheduler.pool.relieve(carrier, stretch);
                 alert();
             }

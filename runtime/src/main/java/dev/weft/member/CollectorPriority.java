@@ -41,7 +41,8 @@ public final class CollectorPriority {
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .start();
         } catch (IOException e) {
-            LoggerFactory.getLogger(CollectorPriority.class).info("could not lower the collector's priority: {}", e.getMessage());
+            LoggerFactory.getLogger(CollectorPriority.class)
+                    .info("could not lower the collector's priority: {}", e.getMessage());
         }
     }
 

@@ -61,11 +61,7 @@ public final class Rehearsal implements AutoCloseable {
         Class<?> understudy = Class.forName(UNDERSTUDY, false, code.loader());
         try (Stage stage = new Stage(loop, code)) {
             Backend api = stage.api();
-            api.start(
-                            null,
-                            () -> understudy
-                                    .getMethod("perform", Backend.class, int.class)
-                                    .invoke(null, api, 0))
+            api.start(null, () -> understudy.getMethod("perform", Backend.class).invoke(null, api))
                     .join(LIMIT);
             fromAfar(stage.client(), stage.node(), Ref.of(UNDERSTUDY, "afar"));
         }

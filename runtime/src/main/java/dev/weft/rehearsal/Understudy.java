@@ -2,18 +2,21 @@ package dev.weft.rehearsal;
 
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Backends;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 
 /** Does once what most applications do. Loaded only by name, from a weaving loader. */
 @Shared
 public class Understudy {
     private static final int PERFORMANCES = 20;
+    private static final long LOOK_MILLIS = 10_000;
 
     private final Map<String, Line> lines = new HashMap<>();
     private final List<Cue> cues = new ArrayList<>();
@@ -24,7 +27,14 @@ public class Understudy {
         PLAIN
     }
 
-    private record Line(String text, int number, long time, double weight, Tone tone, List<Understudy> others) {}
+    private record Line(
+            String text,
+            int number,
+            long time,
+            double weight,
+            Tone tone,
+            List<Understudy> others,
+            List<String> notes) {}
 
     private static final class Cue {
         private final boolean given;
@@ -34,36 +44,66 @@ public class Understudy {
         }
     }
 
-    /** Performs as a client of a real cluster, often enough to meet every node of a small one. */
+    /**
+     * Performs as a client of a real cluster, with enough objects to meet every node of a small one. It prints a line
+     * once its threads hold locks and wait, and goes on when its input ends, so that a node can be killed under them.
+     */
     public static void main(String[] args) throws Exception {
+        Backend api = Backends.current();
+        List<LogicalThread<Line>> waiting = new ArrayList<>();
         for (int i = 0; i < PERFORMANCES; i++) {
-            perform(Backends.current(), i);
+            waiting.add(startWaiting(api, "before-" + i));
+        }
+        System.out.println("waiting");
+        System.in.readAllBytes();
+        for (LogicalThread<Line> thread : waiting) {
+            interrupt(thread);
+        }
+        for (int i = 0; i < PERFORMANCES; i++) {
+            try {
+                interrupt(startWaiting(api, "after-" + i));
+            } catch (ThreadFailedError _) {
+                // A slow machine may take longer over the crash than a call waits.
+            }
         }
     }
 
-    public static void perform(Backend api, int number) throws Exception {
-        Understudy one = api.get(Understudy.class, "one-" + number);
-        Understudy other = api.get(Understudy.class, "other-" + number);
-        Line line = new Line("line " + api.nodeName(), 1, 2, 3, Tone.PLAIN, List.of(other));
+    public static void perform(Backend api) throws Exception {
+        Throwable thrown = interrupt(startWaiting(api, "only"));
+        if (!(thrown instanceof InterruptedException)
+                || api.get(Understudy.class, "only").count(0) != 2) {
+            throw new IllegalStateException("an interrupted wait went wrong", thrown);
+        }
+    }
+
+    /** Returns once the thread holds one object's lock and waits in another. */
+    private static LogicalThread<Line> startWaiting(Backend api, String key) throws InterruptedException {
+        Understudy one = api.get(Understudy.class, key);
+        Understudy other = api.get(Understudy.class, key + "-other");
+        Line line = new Line("line " + api.nodeName(), 1, 2, 3, Tone.PLAIN, List.of(other), List.of());
         LogicalThread<Line> thread = api.start(null, () -> one.say(line, other));
-        try {
-            synchronized (other) {
-                while (other.waiting == 0) {
-                    other.wait();
-                }
+        synchronized (other) {
+            while (other.waiting == 0 && thread.isAlive()) {
+                other.wait(LOOK_MILLIS);
             }
-            thread.interrupt();
+        }
+        return thread;
+    }
+
+    /** Returns what the thread threw. */
+    private static Throwable interrupt(LogicalThread<Line> thread) throws InterruptedException {
+        thread.interrupt();
+        try {
             throw new IllegalStateException("an interrupted wait returned " + thread.join());
         } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof InterruptedException) || one.count(0) != 2) {
-                throw e;
-            }
+            return Objects.requireNonNull(e.getCause());
         }
     }
 
     private synchronized Line say(Line line, Understudy other) throws InterruptedException {
         lines.put(line.text(), line);
         count(1);
+        Thread.sleep(1);
         other.answer(this);
         return line;
     }
@@ -73,7 +113,7 @@ public class Understudy {
         waiting++;
         notifyAll();
         while (!cues.getLast().given) {
-            wait();
+            wait(LOOK_MILLIS);
         }
     }
 

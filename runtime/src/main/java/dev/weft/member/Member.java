@@ -1,13 +1,9 @@
 package dev.weft.member;
 
-import dev.weft.inspect.InspectionDesk;
-import dev.weft.link.Links;
-import dev.weft.link.ReliableLinks;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.LinuxProcesses;
 import dev.weft.membership.Membership;
 import dev.weft.membership.MembershipClient;
-import dev.weft.membership.NodeMemory;
 import dev.weft.membership.Profile;
 import dev.weft.model.Address;
 import dev.weft.net.NettyNetwork;
@@ -15,9 +11,6 @@ import dev.weft.net.Network;
 import dev.weft.objects.AppCode;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
-import dev.weft.replication.Replicator;
-import dev.weft.replication.Shards;
-import dev.weft.replication.StoredMemory;
 import dev.weft.store.LogStore;
 import dev.weft.thread.Census;
 import dev.weft.thread.MonitorNames;
@@ -60,26 +53,16 @@ public final class Member implements AutoCloseable {
         AppCode app = options.app();
         Profile profile = new Profile(
                 options.name(), options.machine(), store != null, address, app.digest(), LinuxProcesses.self());
-        StoredMemory memory = store == null ? null : new StoredMemory(loop, store);
-        membership = new MembershipClient(
-                loop,
-                network,
-                options.config().controllers(),
-                profile,
-                memory == null ? NodeMemory.NONE : memory,
-                new LinuxProcesses(),
-                new Random());
-        // Each layer hears of a new view before the one above it.
-        InspectionDesk desk = new InspectionDesk(network, membership::self);
-        Links links = new ReliableLinks(desk, loop, membership);
-        Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);
+        Layers layers = Layers.of(
+                loop, network, store, options.config().controllers(), profile, new LinuxProcesses(), new Random());
+        membership = layers.membership();
         MonitorNames names = new MonitorNames(options.config().credentials().secret());
-        threads = new ThreadRuntime(loop, links, membership, shards, names, app.loader(), runtime -> {
+        threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
             space = new ObjectSpace(app, runtime, options.name());
             space.install();
             return space.application();
         });
-        desk.consult(new Census(threads));
+        layers.desk().consult(new Census(threads));
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

@@ -1,13 +1,9 @@
 package dev.weft.sim.cluster;
 
-import dev.weft.link.Links;
-import dev.weft.link.ReliableLinks;
+import dev.weft.member.Layers;
 import dev.weft.membership.MembershipClient;
-import dev.weft.membership.NodeMemory;
 import dev.weft.membership.Processes;
 import dev.weft.membership.Profile;
-import dev.weft.replication.Replicator;
-import dev.weft.replication.StoredMemory;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.store.Store;
@@ -17,7 +13,7 @@ import dev.weft.thread.ThreadRuntime;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The product's layers in one node or client process, put together as {@link dev.weft.member.Member} does. */
+/** One node or client process: the product's {@link Layers} and threads, under a simulated application. */
 public final class Stack {
     public final SimProcess process;
     public final MembershipClient membership;
@@ -34,23 +30,20 @@ public final class Stack {
         this.process = process;
         Host host = process.host;
         Profile profile = new Profile(host.name, host.machine.name, store != null, host.address, "sim", process.id);
-        StoredMemory memory = store == null ? null : new StoredMemory(process, store);
-        membership = new MembershipClient(
+        Layers layers = Layers.of(
                 process,
                 process.network,
+                store,
                 cluster.controllerAddresses(),
                 profile,
-                memory == null ? NodeMemory.NONE : memory,
                 processes,
                 cluster.timeline.random.split());
-        Links links = new ReliableLinks(process.network, process, membership);
-        shards = store == null || memory == null
-                ? null
-                : new WatchedShards(new Replicator(process, links, membership, store, memory));
+        membership = layers.membership();
+        shards = layers.shards() == null ? null : new WatchedShards(layers.shards());
         application = applications.apply(this);
         threads = new ThreadRuntime(
                 process,
-                links,
+                layers.links(),
                 membership,
                 shards,
                 new MonitorNames(new byte[0]),

@@ -40,6 +40,12 @@ The first two left 21 late probes in 20,000 seeds, and the third none. Timing al
 weighed and not built: a call that has slept for 3 s would fail at a pause of 1 s. Asking about every call that lasts a
 second would about double the messages at `peak`.
 
+An outside check then saw chains of calls fail after 5.2 to 5.9 s. A callee lifted its caller's deadline when it called on,
+so the only deadline lay with a member in between, which could freeze or lose power. The deadline now stays with the first
+caller until the head shows progress. Watching each visit on its own member was tried on paper: a chain that comes back
+through a member that the chase had skipped would have had nobody to vouch for it. A flag that travels with the head has no
+such gap. The price is that a chain which faults hold up for 4 s in all now fails, though each hop might have got through.
+
 Seed 65480 was blamed on silence being counted in running time, but pauses did count. The thawed caller read bytes that
 its callee had sent before it died, and took them for a sign of life.
 

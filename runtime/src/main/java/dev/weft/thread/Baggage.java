@@ -9,24 +9,32 @@ import dev.weft.wire.Writable;
  *
  * @param interrupted the interrupt status
  * @param loading whether the call was made to load an object's state
+ * @param watched see {@link Strand#watched}
  * @param contended see {@link Strand#contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls
  */
-record Baggage(boolean interrupted, boolean loading, int contended, long[] raised, Deps deps, long[] anchors)
+record Baggage(
+        boolean interrupted, boolean loading, boolean watched, int contended, long[] raised, Deps deps, long[] anchors)
         implements Writable {
     static final long[] NONE = {};
 
     static Baggage read(In in) {
         int flags = in.count();
         return new Baggage(
-                (flags & 1) != 0, (flags & 2) != 0, flags >>> 2, readNumbers(in), Deps.read(in), readNumbers(in));
+                (flags & 1) != 0,
+                (flags & 2) != 0,
+                (flags & 4) != 0,
+                flags >>> 3,
+                readNumbers(in),
+                Deps.read(in),
+                readNumbers(in));
     }
 
     @Override
     public void write(Out out) {
-        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (contended << 2));
+        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (watched ? 4 : 0) | (contended << 3));
         writeNumbers(out, raised);
         deps.write(out);
         writeNumbers(out, anchors);

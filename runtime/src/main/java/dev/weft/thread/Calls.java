@@ -37,19 +37,20 @@ final class Calls {
         if (strand.frame != null) {
             site.loans.awaitStamp(strand, strand.frame.cell);
         }
-        for (int bounces = 0; ; bounces++) {
-            strand.await(route::setOut);
-            if (route.isHere()) {
-                try {
+        route.begin();
+        try {
+            for (int bounces = 0; ; bounces++) {
+                strand.await(route::setOut);
+                if (route.isHere()) {
                     return site.operations.run(strand, op, route, payload);
-                } finally {
-                    route.awaitSavesIfTimed();
+                }
+                Reply reply = callOut(strand, route, payload);
+                if (isFinal(strand, route, reply, bounces)) {
+                    return reply;
                 }
             }
-            Reply reply = callOut(strand, route, payload);
-            if (isFinal(strand, route, reply, bounces)) {
-                return reply;
-            }
+        } finally {
+            route.end();
         }
     }
 
@@ -81,7 +82,6 @@ final class Calls {
         } finally {
             endCall(strand, route, call);
         }
-        route.awaitSavesIfTimed();
         return Objects.requireNonNull(call.reply);
     }
 
@@ -100,10 +100,10 @@ final class Calls {
             if (!strand.footprint.names(site.self)) {
                 strand.footprint.push(site.self, 0);
             }
-            Strand.Outcall call = strand.new Outcall(route, before);
+            Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
             strand.outcall = call;
             count(target, 1);
-            int delay = site.deadlines.leaving(strand, call);
+            int delay = site.deadlines.leaving(strand, route);
             Baggage baggage = strand.depart();
             sendHead(
                     strand,
@@ -177,9 +177,6 @@ final class Calls {
         strand.caller = from;
         warnIfOverloaded(strand);
 
-        if (call.delayMillis() > 0) {
-            site.vouchers.arrived(strand, from, call);
-        }
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
         strand.arrive(call.baggage());

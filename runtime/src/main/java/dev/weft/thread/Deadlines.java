@@ -3,20 +3,20 @@ package dev.weft.thread;
 import dev.weft.membership.View;
 import dev.weft.thread.Message.Chase;
 import dev.weft.thread.Message.Troubled;
-import dev.weft.thread.Message.Underway;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ends in time a call that a fault holds up (P6). The search for an owner, a new connection, a cold node's queue and a
  * save may each stay within their own limit, and still add up to more than a caller is promised.
  *
- * <p>Only the callee knows whether a call is slow because the application makes it so. So a call that is delayed, or that
- * leaves during trouble or just before its first sign, is <em>timed</em>: its thread fails 4 s after the call began,
- * unless by then it has returned with its saves, or the callee has vouched for it (see {@link Vouchers}). Other calls
- * cost nothing here.
+ * <p>Only the member that has the head knows whether a call is slow because the application makes it so. So a call that
+ * is delayed, or that leaves during trouble or just before its first sign, is <em>timed</em>: its thread fails 4 s after
+ * the call began, unless by then it has returned with its saves, or {@link Vouchers} have lifted the deadline. That covers
+ * all the calls that it leads to, and holds whatever becomes of the members in between. Other calls cost nothing here.
  */
 final class Deadlines {
     /** Trouble lasts this long after its last sign. */
@@ -27,13 +27,9 @@ final class Deadlines {
     /** A call that a fault held up from its start is younger than this at the first sign. */
     private static final long HINDSIGHT_NANOS = 1_500 * Limits.MILLI;
 
-    /** {@code call} is null if the object is on this member. */
-    private record Timed(Route route, long callee, Strand.@Nullable Outcall call) {}
-
     private final Site site;
 
-    /** Each thread's latest timed call. One that has led to another is under way. */
-    private final Map<Strand, Timed> timed = new LinkedHashMap<>();
+    private final Map<Strand, List<Route>> timed = new LinkedHashMap<>();
 
     /** Members whose calls are held up here, and who are told at the next tick. */
     private final LongOpenHashSet waitingCallers = new LongOpenHashSet();
@@ -52,21 +48,22 @@ final class Deadlines {
         faultNanos = site.loop.nanoTime();
     }
 
-    /** The call is about to leave. Returns its delay in milliseconds, which is above 0 if it is timed. */
-    int leaving(Strand strand, Strand.Outcall call) {
-        int delay = call.route.delayMillis();
-        if (!needsTiming(call.route, delay)) {
-            return delay;
+    /** The call is about to leave. Returns its delay in milliseconds. */
+    int leaving(Strand strand, Route route) {
+        int delay = route.delayMillis();
+        if (needsTiming(route, delay)) {
+            waited(delay * Limits.MILLI);
+            time(strand, route);
         }
-        waited(delay * Limits.MILLI);
-        time(strand, new Timed(call.route, call.target, call));
-        return Math.max(1, delay);
+        return delay;
     }
 
     /** The call is about to run on this member. One that is part of a timed call needs no deadline of its own. */
     void staying(Strand strand, Route route) {
-        if (needsTiming(route, route.delayMillis()) && site.vouchers.watchOwn(strand, route)) {
-            time(strand, new Timed(route, site.self, null));
+        int delay = route.delayMillis();
+        if (needsTiming(route, delay) && !isTimed(strand)) {
+            time(strand, route);
+            site.vouchers.watch(strand, delay);
         }
     }
 
@@ -74,12 +71,24 @@ final class Deadlines {
         return (delayMillis > 0 || troubled) && !route.op.isForShard();
     }
 
-    private void time(Strand strand, Timed entry) {
-        Timed earlier = timed.put(strand, entry);
-        if (earlier != null) {
-            earlier.route.timed = false;
-        }
-        entry.route.timed = true;
+    private void time(Strand strand, Route route) {
+        List<Route> routes = timed.computeIfAbsent(strand, _ -> new ArrayList<>(1));
+        routes.removeIf(earlier -> earlier == route || !runs(earlier));
+        routes.add(route);
+        route.timed = true;
+        strand.watched = true;
+    }
+
+    private static boolean runs(Route route) {
+        return route.timed && !route.ended;
+    }
+
+    boolean isTimed(Strand strand) {
+        return timed.getOrDefault(strand, List.of()).stream().anyMatch(Deadlines::runs);
+    }
+
+    void lift(Strand strand) {
+        timed.getOrDefault(strand, List.of()).forEach(route -> route.timed = false);
     }
 
     /** Something has had to wait that long for another member. */
@@ -89,11 +98,14 @@ final class Deadlines {
         }
     }
 
-    /** The strand has waited that long for an owner or a save. Its caller cannot tell that from a slow method. */
+    /** The strand has waited that long for an owner or a save. Its callers cannot tell that from a slow method. */
     void holdsUp(Strand strand, long nanos) {
         waited(nanos);
-        if (nanos > SIGN_NANOS && strand.caller != 0) {
-            waitingCallers.add(strand.caller);
+        if (nanos > SIGN_NANOS) {
+            waitingCallers.add(strand.id.origin());
+            if (strand.caller != 0) {
+                waitingCallers.add(strand.caller);
+            }
         }
     }
 
@@ -105,14 +117,6 @@ final class Deadlines {
     private void noteTrouble() {
         troubled = true;
         troubleNanos = site.loop.nanoTime();
-    }
-
-    void told(long from, Underway message) {
-        Strand strand = site.strands.get(message.thread());
-        Timed entry = strand == null ? null : timed.get(strand);
-        if (entry != null && entry.callee == from) {
-            entry.route.timed = false;
-        }
     }
 
     void tick() {
@@ -130,40 +134,52 @@ final class Deadlines {
             site.strands.values().forEach(strand -> chaseIfYoung(strand, now));
         }
         lookedBack = troubled;
+        timed.entrySet().removeIf(of -> {
+            of.getValue().removeIf(route -> isSettled(of.getKey(), route, now));
+            return of.getValue().isEmpty();
+        });
+        waitingCallers.remove(site.self);
         waitingCallers.forEach((long caller) -> site.send(caller, new Troubled()));
         waitingCallers.clear();
-        timed.entrySet().removeIf(entry -> isSettled(entry.getKey(), entry.getValue(), now));
     }
 
     private void chaseIfYoung(Strand strand, long now) {
-        Strand.Outcall call = strand.outcall;
-        if (call == null || strand.head || strand.death != null || call.route.timed) {
-            return;
+        Route oldest = null;
+        for (Route at = strand.route; at != null && now - at.sinceNanos < HINDSIGHT_NANOS; at = at.outer) {
+            oldest = at;
         }
-        if (now - call.route.sinceNanos < HINDSIGHT_NANOS && needsTiming(call.route, 0)) {
-            time(strand, new Timed(call.route, call.target, call));
-            site.send(call.target, new Chase(strand.id, call.route.ref));
+        if (oldest != null && !oldest.timed && strand.death == null && needsTiming(oldest, 0)) {
+            time(strand, oldest);
+            site.vouchers.chased(new Chase(strand.id));
         }
     }
 
-    private boolean isSettled(Strand strand, Timed entry, long now) {
-        if (!entry.route.timed || strand.death != null) {
+    private boolean isSettled(Strand strand, Route route, long now) {
+        if (!runs(route) || strand.death != null) {
             return true;
         }
-        if (now - entry.route.dueNanos() <= 0) {
+        if (now - route.dueNanos() <= 0) {
+            // This member may be the next to fail, so the origin must keep the time too.
+            if (strand.outcall != null && site.links.overdueNanos(strand.outcall.target) > SIGN_NANOS) {
+                waitingCallers.add(strand.id.origin());
+            }
             return false;
         }
-        if (!onlyAwaitsItsTurn(strand, entry)) {
-            String reason = site.isGone(entry.callee)
-                    ? "a call was held up for 4 s, and " + site.view().describeGone(entry.callee)
-                    : "a call to " + site.nameOf(entry.callee) + " was held up for 4 s by a failure";
-            site.fence.kill(strand, reason);
+        route.timed = false;
+        if (!onlyAwaitsItsTurn(strand, route)) {
+            site.fence.kill(strand, "a call to " + route.ref + " was held up for 4 s by a failure" + where(route));
         }
         return true;
     }
 
-    private boolean onlyAwaitsItsTurn(Strand strand, Timed entry) {
-        boolean answered = entry.call != null && entry.call.reply != null;
-        return answered && site.membership.leased() && !strand.deps.any(site.ledger.unsaved);
+    private boolean onlyAwaitsItsTurn(Strand strand, Route route) {
+        boolean answered =
+                strand.head && strand.route == route && strand.incoming == null && route.owner != 0 && !route.isHere();
+        return answered && Vouchers.isQueued(strand) && !strand.deps.any(site.ledger.unsaved);
+    }
+
+    private String where(Route route) {
+        long owner = route.owner;
+        return owner == 0 ? "" : site.isGone(owner) ? ": " + site.nameOf(owner) : "; it went to " + site.nameOf(owner);
     }
 }

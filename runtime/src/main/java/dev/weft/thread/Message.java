@@ -39,7 +39,7 @@ sealed interface Message extends Writable {
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 17 -> new Underway(ThreadId.read(in));
-            case 30 -> new Chase(ThreadId.read(in), Ref.read(in));
+            case 30 -> new Chase(ThreadId.read(in));
             case 31 -> new Troubled();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
@@ -74,7 +74,7 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To the caller of a timed call: what takes time now is the application. See {@link Deadlines}. */
+    /** To a watched thread's callers: what takes time now is the application. See {@link Vouchers}. */
     record Underway(ThreadId thread) implements Message {
         @Override
         public void write(Out out) {
@@ -82,16 +82,15 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To a callee: the thread's call is timed from now on. */
-    record Chase(ThreadId thread, Ref ref) implements Message {
+    /** Towards a thread's head: one of its calls is timed from now on. */
+    record Chase(ThreadId thread) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(30));
-            ref.write(out);
         }
     }
 
-    /** To a caller: calls wait here for an owner or a save, so time them. */
+    /** To a caller: calls are held up here, so time them. */
     record Troubled() implements Message {
         @Override
         public void write(Out out) {

@@ -24,10 +24,12 @@ final class Origin {
     private int live;
     private int notBegun;
     private final Admission admission;
+    private final long joinedNanos;
 
     Origin(Site site) {
         this.site = site;
-        this.admission = new Admission(site.loop.nanoTime());
+        this.joinedNanos = site.loop.nanoTime();
+        this.admission = new Admission(joinedNanos);
     }
 
     /** Makes the calling Java thread a logical thread. */
@@ -49,10 +51,17 @@ final class Origin {
         admission.overloaded(site.loop.nanoTime());
     }
 
-    Life start(@Nullable String name, Callable<?> task, Function<Threads.Outcome, byte[]> outcomeEncoder) {
+    /** If the starter asked before this member had joined, the thread's first call counts that wait as its own. */
+    Life start(
+            @Nullable String name,
+            Callable<?> task,
+            Function<Threads.Outcome, byte[]> outcomeEncoder,
+            long askedNanos) {
         encoder = outcomeEncoder;
         admission.started();
-        return Objects.requireNonNull(spawn(name, strand -> task).life);
+        Strand started = spawn(name, strand -> task);
+        started.waitedMillis = (int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI);
+        return Objects.requireNonNull(started.life);
     }
 
     /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */

@@ -32,8 +32,10 @@ final class OtherThreads {
         beforeActingOnAnother();
         long asked = loop.nanoTime();
         while (true) {
-            Optional<Life> started = current.await(site ->
-                    site.origin.admits() ? Optional.of(site.origin.start(name, task, encoder)) : Optional.empty());
+            long tried = loop.nanoTime();
+            Optional<Life> started = current.await(site -> site.origin.admits()
+                    ? Optional.of(site.origin.start(name, task, encoder, tried))
+                    : Optional.empty());
             if (started.isPresent()) {
                 return started.get();
             }

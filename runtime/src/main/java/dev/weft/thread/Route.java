@@ -21,8 +21,14 @@ final class Route {
     @Nullable
     Cell cell;
 
-    /** See {@link Deadlines}. The strand's own thread clears it without the lock. */
+    /** The operation on this member that this one is part of. */
+    final @Nullable Route outer;
+
+    /** See {@link Deadlines}. */
     boolean timed;
+
+    /** Written by the strand's own thread, without the lock. */
+    boolean ended;
 
     private long hint;
     private boolean delayed;
@@ -36,6 +42,8 @@ final class Route {
         this.strand = strand;
         this.op = op;
         this.ref = ref;
+        this.outer = strand.route;
+        strand.latestTarget = ref;
     }
 
     boolean isHere() {
@@ -54,6 +62,9 @@ final class Route {
 
     /** As {@link #find}, on the member that the operation starts from. */
     boolean setOut() {
+        if (strand.watched) {
+            site.vouchers.settingOut(strand, op);
+        }
         boolean found = find();
         if (isHere()) {
             site.deadlines.staying(strand, this);
@@ -61,14 +72,19 @@ final class Route {
         return found;
     }
 
+    void begin() {
+        strand.route = this;
+    }
+
     /** For an operation that has a deadline, the wait for its saves counts too. */
-    void awaitSavesIfTimed() {
-        if (timed) {
-            try {
+    void end() {
+        try {
+            if (timed) {
                 strand.resume();
-            } finally {
-                timed = false;
             }
+        } finally {
+            ended = true;
+            strand.route = outer;
         }
     }
 

@@ -170,8 +170,8 @@ final class Site {
         switch (message) {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
-            case Underway underway -> deadlines.told(from, underway);
-            case Chase chase -> vouchers.chased(from, chase);
+            case Underway underway -> vouchers.told(underway);
+            case Chase chase -> vouchers.chased(chase);
             case Troubled _ -> deadlines.noteFault();
             case Overloaded _ -> origin.holdBack();
             case AskSaved ask -> ledger.asked(from, ask);

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class Strand implements Loop.Gate {
     /** A call to another member that has not returned. As a step, it is done once the head is back here. */
     final class Outcall implements BooleanSupplier {
-        final Route route;
         final long target;
         final @Nullable Outcall outer;
 
@@ -39,10 +38,9 @@ final class Strand implements Loop.Gate {
         /** The thread has taken the reply, alive. */
         boolean answered;
 
-        Outcall(Route route, int footprintBefore) {
-            this.route = route;
-            this.enters = route.op == Op.ENTER;
-            this.target = route.owner;
+        Outcall(long target, int footprintBefore, boolean enters) {
+            this.enters = enters;
+            this.target = target;
             this.outer = outcall;
             this.footprint = Strand.this.footprint.size();
             this.footprintBefore = footprintBefore;
@@ -103,6 +101,17 @@ final class Strand implements Loop.Gate {
 
     /** Whether the head is inside the loading of some object, on any member. */
     boolean loading;
+
+    /** Some member may be timing one of the thread's calls; see {@link Vouchers}. It travels with the head. */
+    boolean watched;
+
+    /** The innermost operation that began here and has not ended. Written by the strand's own thread, without the lock. */
+    @Nullable
+    Route route;
+
+    /** The object of the latest operation that began or arrived here. */
+    @Nullable
+    Ref latestTarget;
 
     /** The cell whose monitor the strand queues for or waits on. */
     @Nullable
@@ -330,7 +339,9 @@ final class Strand implements Loop.Gate {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        return new Baggage(clearInterrupt(), loading, contended, raised, deps, anchors);
+        Baggage baggage = new Baggage(clearInterrupt(), loading, watched, contended, raised, deps, anchors);
+        watched = false;
+        return baggage;
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
@@ -342,6 +353,9 @@ final class Strand implements Loop.Gate {
         anchors = baggage.anchors();
 
         loading = baggage.loading();
+        if (watched || baggage.watched()) {
+            site.vouchers.watch(this, incoming == null ? 0 : incoming.delayMillis());
+        }
         if (baggage.interrupted()) {
             raise();
         }

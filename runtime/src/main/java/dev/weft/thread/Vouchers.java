@@ -1,16 +1,18 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
-import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Chase;
 import dev.weft.thread.Message.Underway;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The callee's side of {@link Deadlines}. It vouches for a timed call once it has evidence that no fault is what takes
- * the time: the call runs application code, waits for a monitor or a constructor, or queues behind other work.
+ * Lifts a thread's {@link Deadlines} once there is evidence that no fault is what takes the time: its head runs
+ * application code, waits for a monitor or a constructor, or queues behind other work.
+ *
+ * <p>Invariant: while any member times a call of the thread, the head is {@linkplain Strand#watched watched}, or a chase
+ * is on its way to the head, or {@link Underway} is on its way to that member.
  */
 final class Vouchers {
     /** A short call on a cold node is seen running at a few ticks. */
@@ -21,121 +23,130 @@ final class Vouchers {
     /** A member that has just joined is slow because of the fault that it is back from. */
     private static final int TICKS_COLD = 100;
 
-    /** A timed call that this member has been sent. */
-    private static final class Arrival {
-        private final long caller;
-        private final Ref ref;
-        private final Strand.@Nullable Outcall below;
-
+    /** What this member has seen of a watched thread, over all its visits. */
+    private static final class Evidence {
         /** A fault has delayed it already, so a queue here does not get it more time. */
-        private final boolean touched;
-
-        /** Set if this member is the caller too. */
-        private @Nullable Route own;
+        private boolean touched;
 
         private int steps;
         private int ticksUnderway;
         private int ticksQueued;
 
-        private Arrival(long caller, Ref ref, Strand.@Nullable Outcall below, boolean touched) {
-            this.caller = caller;
-            this.ref = ref;
-            this.below = below;
-            this.touched = touched;
-        }
-
-        private boolean isOver() {
-            return own != null && !own.timed;
+        private boolean isEnough() {
+            return ticksUnderway >= TICKS_UNDERWAY || ticksQueued >= TICKS_QUEUED;
         }
     }
 
     private final Site site;
-    private final Map<Strand, Arrival> arrivals = new LinkedHashMap<>();
+    private final Map<Strand, Evidence> watched = new LinkedHashMap<>();
     private long ticks;
 
     Vouchers(Site site) {
         this.site = site;
     }
 
-    void arrived(Strand strand, long caller, Call call) {
-        watch(strand, new Arrival(caller, call.ref(), strand.outcall, isTouched(call.delayMillis())));
-    }
-
-    /** Watches a call within this member. Returns false, and does not, if it is part of one that is being watched. */
-    boolean watchOwn(Strand strand, Route route) {
-        Arrival outer = arrivals.get(strand);
-        if (outer != null && outer.below == strand.outcall && !outer.isOver()) {
-            return false;
+    /** The head is here, in a call that has been delayed that long. */
+    void watch(Strand strand, int delayMillis) {
+        strand.watched = true;
+        Evidence evidence = watched.get(strand);
+        if (evidence == null) {
+            evidence = new Evidence();
+            evidence.steps = strand.sinceDepthCheck;
+            watched.put(strand, evidence);
         }
-        Arrival arrival = new Arrival(site.self, route.ref, strand.outcall, isTouched(route.delayMillis()));
-        arrival.own = route;
-        watch(strand, arrival);
-        return true;
+        evidence.touched |= delayMillis * Limits.MILLI > Limits.TICK_NANOS || ticks < TICKS_COLD;
     }
 
-    private void watch(Strand strand, Arrival arrival) {
-        Arrival outer = arrivals.put(strand, arrival);
-        if (outer != null && outer.below != strand.outcall) {
-            vouch(strand, outer);
-        }
-    }
-
-    /** The call has been here for a while. If the thread has several frames here, it is not known which one is meant. */
-    void chased(long caller, Chase chase) {
+    /** It follows the calls to the head, as an interrupt does. Each member on the way keeps it for the head's return. */
+    void chased(Chase chase) {
         Strand strand = site.strands.get(chase.thread());
-        if (strand != null && (strand.outcall != null || arrivals.containsKey(strand))) {
-            site.send(caller, new Underway(strand.id));
-        } else if (strand != null && strand.head) {
-            watch(strand, new Arrival(caller, chase.ref(), null, isTouched(0)));
+        if (strand == null || strand.death != null) {
+            return;
+        }
+        if (strand.head) {
+            watch(strand, 0);
+        } else if (strand.outcall != null) {
+            strand.watched = true;
+            site.send(strand.outcall.target, chase);
         }
     }
 
-    private boolean isTouched(int delayMillis) {
-        return delayMillis * Limits.MILLI > Limits.TICK_NANOS || ticks < TICKS_COLD;
+    /** The head of a watched thread begins an operation here. One that loops over remote calls is seldom here at a tick. */
+    void settingOut(Strand strand, Op op) {
+        Evidence evidence = watched.get(strand);
+        if (op.isForShard() || (evidence != null && evidence.isEnough())) {
+            watched.remove(strand);
+            vouch(strand);
+        }
+    }
+
+    void told(Underway underway) {
+        Strand strand = site.strands.get(underway.thread());
+        if (strand != null) {
+            site.deadlines.lift(strand);
+            if (!strand.head) {
+                watched.remove(strand);
+            }
+        }
     }
 
     void tick() {
         ticks++;
-        arrivals.entrySet().removeIf(entry -> isSettled(entry.getKey(), entry.getValue()));
+        watched.entrySet().removeIf(entry -> isSettled(entry.getKey(), entry.getValue()));
     }
 
-    private boolean isSettled(Strand strand, Arrival arrival) {
-        boolean calledOn = strand.outcall != arrival.below;
-        if (strand.death != null || arrival.isOver() || !(strand.head || calledOn)) {
+    private boolean isSettled(Strand strand, Evidence evidence) {
+        if (strand.death != null || site.strands.get(strand.id) != strand) {
             return true;
         }
-        Cell cell = site.cells.get(arrival.ref);
-        Strand maker = cell == null || cell.maker == null ? strand : cell.maker;
-        int steps = strand.sinceDepthCheck + maker.sinceDepthCheck;
-        if (steps != arrival.steps || isInApplication(strand) || isInApplication(maker)) {
-            arrival.ticksUnderway++;
-        } else if (!arrival.touched && (isQueued(strand) || isQueued(maker))) {
-            arrival.ticksQueued++;
+        if (!strand.head) {
+            gather(strand, evidence, strand);
+            return strand.outcall == null;
         }
-        arrival.steps = steps;
-        boolean underway = calledOn
-                || strand.awaited != null
-                || arrival.ticksUnderway >= TICKS_UNDERWAY
-                || arrival.ticksQueued >= TICKS_QUEUED;
-        if (underway) {
-            vouch(strand, arrival);
+        gather(strand, evidence, makerFor(strand));
+        boolean isOutside = strand.life != null && !strand.isInside() && !site.deadlines.isTimed(strand);
+        boolean settled = !strand.watched || isOutside || strand.awaited != null || evidence.isEnough();
+        if (settled && strand.watched) {
+            vouch(strand);
         }
-        return underway;
+        return settled;
     }
 
-    private void vouch(Strand strand, Arrival arrival) {
-        if (arrival.own == null) {
-            site.send(arrival.caller, new Underway(strand.id));
-        } else {
-            arrival.own.timed = false;
+    /** The thread that makes the object that this one is calling, or else this one. */
+    private Strand makerFor(Strand strand) {
+        Ref ref = strand.latestTarget;
+        Cell cell = ref == null ? null : site.cells.get(ref);
+        return cell == null || cell.maker == null ? strand : cell.maker;
+    }
+
+    private static void gather(Strand strand, Evidence evidence, Strand maker) {
+        int steps = strand.sinceDepthCheck + (maker == strand ? 0 : maker.sinceDepthCheck);
+        boolean makerIsBusy = maker != strand && (!maker.head || isInApplication(maker));
+        if (steps != evidence.steps || makerIsBusy || isInApplication(strand)) {
+            evidence.ticksUnderway++;
+        } else if (!evidence.touched && (isQueued(strand) || isQueued(maker))) {
+            evidence.ticksQueued++;
+        }
+        evidence.steps = steps;
+    }
+
+    private void vouch(Strand strand) {
+        strand.watched = false;
+        site.deadlines.lift(strand);
+        LongOpenHashSet callers = new LongOpenHashSet();
+        for (int i = 0; i < strand.footprint.size(); i++) {
+            long member = strand.footprint.member(i);
+            if (member != site.self && callers.add(member)) {
+                site.send(member, new Underway(strand.id));
+            }
         }
     }
 
     /** Whether it computes, sleeps or waits for another object, rather than for the runtime or for its turn. */
     private static boolean isInApplication(Strand strand) {
         Thread thread = strand.thread;
-        if (strand.isBlocked() || thread == null) {
-            return !strand.head || strand.awaited != null;
+        if (strand.isBlocked() || thread == null || !strand.head) {
+            return strand.awaited != null;
         }
         boolean onOwnScheduler = strand.life != null && strand.life.ordinary;
         return strand.mounted
@@ -143,7 +154,7 @@ final class Vouchers {
                 || (strand.frame != null && strand.filling == null && thread.getState() != Thread.State.RUNNABLE);
     }
 
-    private static boolean isQueued(Strand strand) {
-        return strand.thread != null && strand.thread.getState() == Thread.State.RUNNABLE;
+    static boolean isQueued(Strand strand) {
+        return strand.head && strand.thread != null && strand.thread.getState() == Thread.State.RUNNABLE;
     }
 }

@@ -5,6 +5,7 @@ import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.Message.Call;
@@ -109,9 +110,28 @@ class HeldUpTest {
             node.awaitTicks(2);
             node.hear(new Troubled());
 
-            assertThat(node.next(Chase.class)).isEqualTo(new Chase(young.thread(), LoneNode.COUNTER));
+            assertThat(node.next(Chase.class)).isEqualTo(new Chase(young.thread()));
             assertThat(ended(young).thrown()).hasMessageContaining("held up");
             assertThat(old.isDone()).isFalse();
+        }
+    }
+
+    @Test
+    void soIsOneWithinTheNode() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> result.join();
+            Threads.Outcome running = node.call();
+            node.awaitTicks(2);
+            node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = true);
+            Threads.Outcome heldUp = node.call();
+            node.awaitTicks(2);
+            node.hear(new Troubled());
+
+            assertThat(ended(heldUp).thrown()).hasMessageContaining("held up");
+            node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = false);
+            result.complete((byte) 7);
+            assertThat(ended(running).value()).isEqualTo((byte) 7);
         }
     }
 
@@ -126,9 +146,35 @@ class HeldUpTest {
             CompletableFuture<Byte> result = new CompletableFuture<>();
             node.method = _ -> result.join();
             node.hearCall(VISITOR, 0);
-            node.hear(new Chase(VISITOR, LoneNode.COUNTER));
+            node.hear(new Chase(VISITOR));
             assertThat(node.next(Underway.class)).isEqualTo(new Underway(VISITOR));
             result.complete((byte) 0);
+        }
+    }
+
+    /** Otherwise the deadline would rest with a member in between, which may be the next to freeze. */
+    @Test
+    void callingOnLiftsNoDeadlineAndAChaseFollowsTheCall() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> inside = new CompletableFuture<>();
+            CompletableFuture<Boolean> moved = new CompletableFuture<>();
+            ended(node.call());
+            node.method = _ -> {
+                inside.complete(true);
+                moved.join();
+                return node.threads.call(Ref.of("Counter", "another"), Reply.EMPTY)[0];
+            };
+            node.hearCall(VISITOR, 1);
+            inside.join();
+            node.handOver();
+            moved.complete(true);
+            assertThat(((Call) node.next(Call.class, Underway.class)).baggage().watched())
+                    .isTrue();
+            node.awaitTicks(10);
+            assertThat(node.hasSent(Underway.class)).isFalse();
+
+            node.hear(new Chase(VISITOR));
+            assertThat(node.next(Chase.class)).isEqualTo(new Chase(VISITOR));
         }
     }
 
@@ -185,11 +231,13 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.underLock(site -> {
                 IntStream.range(0, ticksSinceJoin).forEach(_ -> site.vouchers.tick());
-                Strand strand = new Strand(site, VISITOR, new Footprint(1));
+                Strand strand = new Strand(site, VISITOR, LoneNode.fromPeer());
+                site.strands.put(VISITOR, strand);
                 strand.head = true;
                 strand.thread = Thread.currentThread();
-                site.vouchers.arrived(strand, PEER, LoneNode.callFrom(VISITOR, delayMillis));
+                site.vouchers.watch(strand, delayMillis);
                 IntStream.range(0, 35).forEach(_ -> site.vouchers.tick());
+                site.strands.remove(VISITOR);
             });
             return node.hasSent(Underway.class);
         }

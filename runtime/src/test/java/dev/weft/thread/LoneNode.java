@@ -103,7 +103,7 @@ final class LoneNode implements AutoCloseable {
             default -> true;
         });
         Links links = fake(Links.class, (name, arguments) -> switch (name) {
-            case "send" -> toPeer.add((Message) arguments[2]);
+            case "send", "sendUnwatched" -> toPeer.add((Message) arguments[2]);
             default -> 0L;
         });
         try (var _ = loop.lock()) {
@@ -272,13 +272,16 @@ final class LoneNode implements AutoCloseable {
         return toPeer.stream().anyMatch(type::isInstance);
     }
 
-    /** The peer calls the counter. */
+    /** The peer calls the counter. It times a call that is delayed. */
     void hearCall(ThreadId thread, int delayMillis) {
-        hear(callFrom(thread, delayMillis));
+        Baggage baggage = new Baggage(false, false, delayMillis > 0, 0, Baggage.NONE, Deps.NONE, Baggage.NONE);
+        hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
-    static Message.Call callFrom(ThreadId thread, int delayMillis) {
-        return new Message.Call(thread, 1, delayMillis, new Footprint(1), NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY);
+    static Footprint fromPeer() {
+        Footprint footprint = new Footprint(1);
+        footprint.push(PEER, 0);
+        return footprint;
     }
 
     void hear(Message message) {

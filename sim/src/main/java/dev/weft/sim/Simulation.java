@@ -10,6 +10,7 @@ import dev.weft.sim.check.NoWaitIsLost;
 import dev.weft.sim.check.ProbesEndInTime;
 import dev.weft.sim.check.ReentryNeverBlocks;
 import dev.weft.sim.check.SavedWritesSurvive;
+import dev.weft.sim.check.SlowCallsAreSpared;
 import dev.weft.sim.check.SurvivorsHaveTheirCauses;
 import dev.weft.sim.check.TokensRise;
 import dev.weft.sim.check.UnreleasedWritesAreUndone;
@@ -67,6 +68,7 @@ final class Simulation {
                         new TokensRise(timeline),
                         new FailuresAreReportedInTime(timeline, weather),
                         new ProbesEndInTime(timeline, weather),
+                        new SlowCallsAreSpared(timeline, weather),
                         new CalmHarmsNobody(cluster, weather),
                         causality)
                 .forEach(workload::observe);

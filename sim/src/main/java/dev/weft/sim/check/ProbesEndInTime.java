@@ -8,7 +8,7 @@ import dev.weft.sim.world.Timeline;
 import java.util.Objects;
 
 /**
- * P6. A call that needs a save and no lock succeeds or fails within 5 s of its start, however many faults it meets, for
+ * P6. A call that needs saves and no lock succeeds or fails within 5 s of its start, however many faults it meets, for
  * any origin that keeps running.
  */
 public final class ProbesEndInTime implements Observer {

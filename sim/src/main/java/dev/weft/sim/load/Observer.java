@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hears what the application does and is told. Invariants are observers, and see no more than a user could. */
 public interface Observer {
-    /** The plan, a single call that needs a save and no lock, has been given to its origin. */
+    /** The plan, one call that needs saves and no lock, has been given to its origin. */
     default void probing(Plan plan) {}
 
     /** The thread is about to make this call or enter this block. */

@@ -48,7 +48,7 @@ final class Planner {
         Step head = wander(plan);
         boolean sleeps = timeline.chance(0.8);
         head.add(sleeps ? Kind.SLEEP : Kind.COMPUTE, -1).nanos =
-                timeline.between(400, sleeps ? 3_000 : 5_000) * Timeline.MILLI;
+                timeline.between(400, sleeps && timeline.chance(0.7) ? 3_000 : 5_000) * Timeline.MILLI;
         chain(head, SHIPMENTS, 1);
     }
 
@@ -103,7 +103,20 @@ final class Planner {
         }
     }
 
-    void mark(Step at) {
+    /** One call, which writes or leads to a chain of calls that do. None takes a lock. */
+    void probe(Plan plan) {
+        if (timeline.chance(0.5)) {
+            mark(plan.root);
+            return;
+        }
+        Step at = plan.root;
+        for (int hops = timeline.random.nextInt(1, 5); hops > 0; hops--) {
+            at = at.add(Kind.VISIT, timeline.random.nextInt(FIRST_GATE));
+            mark(at);
+        }
+    }
+
+    private void mark(Step at) {
         int object = timeline.random.nextInt(SHIPMENTS - 2, FIRST_GATE);
         if (at.holdOn(object) == null) {
             at.add(Kind.VISIT, object).add(Kind.MARK, object);

@@ -182,10 +182,9 @@ public final class Workload {
         }
     }
 
-    /** On an ordinary thread, since {@code Weft.start} may wait before there is a call to time. */
     private void probe() {
-        Plan plan = blank(true);
-        planner.mark(plan.root);
+        Plan plan = blank();
+        planner.probe(plan);
         launch(plan);
         if (plan.origin != null) {
             observers.probing(plan);
@@ -211,11 +210,7 @@ public final class Workload {
     }
 
     private Plan blank() {
-        return blank(timeline.chance(0.25));
-    }
-
-    private Plan blank(boolean ordinary) {
-        Plan plan = new Plan(plans.size(), ordinary);
+        Plan plan = new Plan(plans.size(), timeline.chance(0.25));
         plans.add(plan);
         return plan;
     }

@@ -36,6 +36,21 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         this(shard, revision, kind, node, 0);
     }
 
+    /** Whether calls may be waiting for what one of the message's reports asks. A malformed one asks nothing. */
+    public static boolean anyIsUrgent(byte[] message) {
+        try {
+            for (In in = new In(message); in.remaining() > 0; ) {
+                Kind kind = read(in).kind;
+                if (kind == Kind.BETTER_COPY || kind == Kind.DISK_STALLED || kind == Kind.HAND_OVER_STUCK) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
     static Report read(In in) {
         int shard = in.count();
         long revision = in.varint();

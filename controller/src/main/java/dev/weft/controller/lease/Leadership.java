@@ -10,6 +10,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.ClusterView;
 import dev.weft.membership.Codec;
 import dev.weft.membership.Timing;
+import dev.weft.placement.Report;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ final class Leadership {
     /** Each epoch costs a message to every member, so a large cluster gets fewer: at 4,000 members, ten a second. */
     private static final long GAP_NANOS_PER_MEMBER = 25_000;
 
-    /** Moving shards takes dozens of rounds of reports, and no caller waits for them. So they alone go far slower. */
+    /** Moving shards takes dozens of rounds of reports, which hold up no call. So they alone go far slower. */
     private static final long PLACING_GAP_NANOS_PER_MEMBER = 750_000;
 
     private static final long LONGEST_PLACING_GAP_NANOS = 300 * Timing.MILLI;
@@ -126,11 +127,16 @@ final class Leadership {
             }
         }
         batch.addAll(complaints.verdicts(state, now));
-        if (loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Command.Place.class::isInstance)) {
+        if (loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait)) {
             batch.reversed().forEach(queued::addFirst);
         } else if (!batch.isEmpty()) {
             propose(batch);
         }
+    }
+
+    private static boolean canWait(Command command) {
+        return command instanceof Command.Place place
+                && place.reports().stream().noneMatch(Report::anyIsUrgent);
     }
 
     private void propose(List<Command> batch) {

@@ -1,5 +1,6 @@
 package dev.weft.link;
 
+import dev.weft.membership.View;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -10,8 +11,6 @@ import java.util.concurrent.TimeUnit;
 enum Patience {
     FEW_MEMBERS(750, 1_250, 1_500),
     MANY_MEMBERS(1_500, 3_000, 3_000);
-
-    private static final int MOST_THAT_ARE_FEW = 32;
 
     /** Until a probe, when only an answer is awaited. That leaves the peer at least a lease of its caller's 4 s. */
     final long unansweredNanos;
@@ -28,7 +27,7 @@ enum Patience {
         unprovenNanos = TimeUnit.MILLISECONDS.toNanos(unprovenMillis);
     }
 
-    static Patience among(int members) {
-        return members > MOST_THAT_ARE_FEW ? MANY_MEMBERS : FEW_MEMBERS;
+    static Patience of(View view) {
+        return view.isLarge() ? MANY_MEMBERS : FEW_MEMBERS;
     }
 }

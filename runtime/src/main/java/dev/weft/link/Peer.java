@@ -107,16 +107,25 @@ final class Peer implements Inbox.Sink {
         return end;
     }
 
+    /** Dials, unless there is a connection or one has just failed. */
+    void connect() {
+        End end = current == null && redial == null && !dropped ? dial() : null;
+        if (end != null) {
+            greet(end);
+        }
+    }
+
+    boolean isConnecting() {
+        return current != null && !current.proven;
+    }
+
     /** Sends what can be sent, earlier lanes first. {@code frame} is scratch space. */
     void flush(Out frame) {
         if (dropped) {
             return;
         }
-        if (current == null && redial == null && (isWaiting() || any(Outbox::hasUnwatched))) {
-            End end = dial();
-            if (end != null) {
-                greet(end);
-            }
+        if (current == null && (isWaiting() || any(Outbox::hasUnwatched))) {
+            connect();
         }
         if (current == null) {
             return;

@@ -11,6 +11,8 @@ import dev.weft.wire.Writable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,7 @@ public final class ReliableLinks implements Links {
         this.loop = loop;
         this.membership = membership;
         try (var _ = loop.lock()) {
-            patience = Patience.among(membership.view().members().size());
+            patience = Patience.of(membership.view());
             network.accept(connection -> new Arrival(this, connection));
             membership.listen(new Changes());
         }
@@ -286,12 +288,21 @@ public final class ReliableLinks implements Links {
     private final class Changes implements Membership.Listener {
         @Override
         public void joined() {
-            patience = Patience.among(membership.view().members().size());
+            View view = membership.view();
+            patience = Patience.of(view);
+            View.Member me = view.member(self());
+            if (view.isLarge() && view.shards().count() > 0 && me != null && me.isNode()) {
+                List<Peer> others = view.members().stream()
+                        .filter(member -> member.incarnation() < self)
+                        .map(member -> Objects.requireNonNull(peerIfMember(member.incarnation())))
+                        .toList();
+                new Introductions(loop, others.iterator()).step();
+            }
         }
 
         @Override
         public void viewChanged(View before, View now) {
-            patience = Patience.among(now.members().size());
+            patience = Patience.of(now);
             for (Peer peer : new ArrayList<>(peers.values())) {
                 if (now.epoch() >= peer.memberAtEpoch && now.member(peer.id) == null) {
                     peers.remove(peer.id);

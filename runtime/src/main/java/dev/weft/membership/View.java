@@ -21,6 +21,11 @@ public interface View {
 
     Collection<Member> members();
 
+    /** Whether two given members seldom talk, and some member is always having a slow moment. */
+    default boolean isLarge() {
+        return members().size() > 32;
+    }
+
     /** Null if that incarnation is evicted, has left, or joined after this view. */
     @Nullable
     Member member(long incarnation);

@@ -3,6 +3,7 @@ package dev.weft.link;
 import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
+import dev.weft.placement.ShardMap;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ final class FakeMembership extends InertMembership {
     long self;
     long wantedEpoch;
     boolean leased = true;
+    ShardMap shards;
 
     private View view;
 
@@ -30,6 +32,8 @@ final class FakeMembership extends InertMembership {
                 new Class<?>[] {View.class},
                 (_, method, args) -> switch (method.getName()) {
                     case "epoch" -> epoch;
+                    case "isLarge" -> members.size() > 32;
+                    case "shards" -> shards;
                     case "members" ->
                         members.keySet().stream()
                                 .map(id -> new Entry(id, members.get(id)))
@@ -39,6 +43,12 @@ final class FakeMembership extends InertMembership {
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
         listeners().forEach(listener -> listener.viewChanged(before, view));
+    }
+
+    void joinServingCluster() {
+        shards = (ShardMap) Proxy.newProxyInstance(
+                ShardMap.class.getClassLoader(), new Class<?>[] {ShardMap.class}, (_, _, _) -> 32);
+        listeners().forEach(Listener::joined);
     }
 
     void expel() {

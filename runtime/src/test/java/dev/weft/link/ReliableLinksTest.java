@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -189,6 +190,18 @@ class ReliableLinksTest {
         assertThat(a.links.silenceNanos(2)).isGreaterThanOrEqualTo(4_000_000_000L);
         world.runMillis(1_000);
         assertThat(a.membership.complaints).contains(2L);
+    }
+
+    @Test
+    void aNodeThatJoinsALargeClusterConnectsToEveryMemberAFewAtATime() {
+        List<Side> sides =
+                IntStream.rangeClosed(1, 40).mapToObj(id -> new Side(world, id)).toList();
+        sides.forEach(side -> side.joinClusterOf(40));
+        sides.getLast().membership.joinServingCluster();
+        world.runMillis(5);
+        assertThat(world.openConnections()).isEqualTo(4);
+        world.runMillis(200);
+        assertThat(world.openConnections()).isEqualTo(39);
     }
 
     /** Leaves a connection open, and has both sides send unwatched. */

@@ -1,0 +1,40 @@
+package dev.weft.link;
+
+import dev.weft.loop.Loop;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Connects a node that joins a large, serving cluster to the other members, a few at a time. Hundreds of handshakes take
+ * it seconds, which are better spent while it only copies shards than once calls wait for each.
+ */
+final class Introductions {
+    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int AT_ONCE = 4;
+
+    private record Pending(Peer peer, long sinceNanos) {}
+
+    private final Loop loop;
+    private final Iterator<Peer> strangers;
+    private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+
+    Introductions(Loop loop, Iterator<Peer> strangers) {
+        this.loop = loop;
+        this.strangers = strangers;
+    }
+
+    void step() {
+        long now = loop.nanoTime();
+        pending.removeIf(entry -> !entry.peer.isConnecting() || now - entry.sinceNanos > GIVE_UP_NANOS);
+        while (pending.size() < AT_ONCE && strangers.hasNext()) {
+            Peer peer = strangers.next();
+            peer.connect();
+            pending.add(new Pending(peer, now));
+        }
+        if (strangers.hasNext()) {
+            loop.schedule(STEP_NANOS, this::step);
+        }
+    }
+}

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * forwards, since a forwarder would be outside the footprint.
  */
 final class Calls {
+    /** Among hundreds of nodes one is always behind for this long, and a warning from any stops an origin's starts. */
+    private static final long SLOW_MOMENT_NANOS = 300 * Limits.MILLI;
+
     private final Site site;
 
     /** Outstanding calls, by callee. */
@@ -25,6 +28,9 @@ final class Calls {
 
     /** Origins that have just been told to hold back. */
     private final LongOpenHashSet warned = new LongOpenHashSet();
+
+    private boolean overloaded;
+    private long overloadedSince;
 
     Calls(Site site) {
         this.site = site;
@@ -207,10 +213,23 @@ final class Calls {
     /** Overload is met where threads start, so a thread's origin hears of it. */
     private void warnIfOverloaded(Strand strand) {
         long origin = strand.id.origin();
-        if (site.loop.isOverloaded() && warned.add(origin)) {
+        if (isOverloadedForLong() && warned.add(origin)) {
             site.send(origin, Links.Lane.URGENT, new Overloaded());
             site.loop.schedule(Limits.HOLD_BACK_NANOS / 2, () -> warned.remove(origin));
         }
+    }
+
+    private boolean isOverloadedForLong() {
+        if (!site.loop.isOverloaded()) {
+            overloaded = false;
+            return false;
+        }
+        long now = site.loop.nanoTime();
+        if (!overloaded) {
+            overloaded = true;
+            overloadedSince = now;
+        }
+        return !site.view().isLarge() || now - overloadedSince > SLOW_MOMENT_NANOS;
     }
 
     /** Runs the incoming call and sends the head back. Returns whether the strand still needs its Java thread. */

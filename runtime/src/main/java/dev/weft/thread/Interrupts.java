@@ -154,10 +154,12 @@ final class Interrupts {
                 site.view().members().size() * GAP_FOR_EACH_MEMBER_NANOS, BROADCAST_EVERY_NANOS, BROADCAST_AFTER_NANOS);
         long mostCopies = BROADCAST_COPIES * gap / BROADCAST_EVERY_NANOS;
         int copies = 0;
-        while (copies < mostCopies && !notBroadcast.isEmpty()) {
+        for (int left = notBroadcast.size(); left > 0 && copies < mostCopies; left--) {
             Sent oldest = notBroadcast.element();
             if (!oldest.done.isDone()) {
-                if (now - oldest.atNanos < BROADCAST_AFTER_NANOS) {
+                // Where rounds are far apart, one that goes anyway takes the younger interrupts too.
+                boolean rides = copies > 0 && site.view().isLarge();
+                if (now - oldest.atNanos < BROADCAST_AFTER_NANOS && !rides) {
                     break;
                 }
                 for (View.Member member : site.view().members()) {

@@ -32,8 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
     private static final long BATCH_NANOS = 1_000_000;
-    private static final long HOLD_UP_MEMORY_NANOS = 10_000_000;
-    private static final long STAY_AWAKE_NANOS = 500_000;
     private static final int POSTED_PER_ROUND = 4_096;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final Duration CLOSE_LIMIT = Duration.ofSeconds(5);
@@ -49,6 +47,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final ManualIoEventLoop sockets;
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Pacer pacer = new Pacer(scheduler::noteCoreWait);
+    private final Alertness alertness = new Alertness(System.nanoTime());
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -62,8 +61,6 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** When the sleep ends by itself. Guarded by the lock. */
     private long sleepDeadline;
 
-    /** When a thread last left here with a contended lock. It only steers. */
-    private long holdUpNanos;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
@@ -129,7 +126,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     @Override
     public void expectUrgent() {
-        holdUpNanos = nanoTime();
+        alertness.urgentLeft(nanoTime());
+    }
+
+    @Override
+    public void expectLone() {
+        alertness.loneLeft(nanoTime());
     }
 
     @Override
@@ -245,14 +247,14 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /**
      * Short of cores, lets messages gather, unless a contended lock would be held the longer for it. With cores to spare,
-     * stays awake for that lock's next message, since waking takes longer than a hop. Returns how long to sleep then.
+     * stays awake for a message that is expected. Returns how long to sleep then.
      */
     private long pace(long batchStart, long sleepNanos) {
         long gap = pacer.gapNanos(batchStart, scheduler.takeStretches(), scheduler.leaderOs());
         if (gap == 0) {
-            return batchStart - holdUpNanos < STAY_AWAKE_NANOS ? 0 : sleepNanos;
+            return pacer.hasCoresToSpare() && alertness.expectsAny(batchStart) ? 0 : sleepNanos;
         }
-        if (batchStart - holdUpNanos < HOLD_UP_MEMORY_NANOS || scheduler.hasReady()) {
+        if (alertness.expectsUrgent(batchStart) || scheduler.hasReady()) {
             return sleepNanos;
         }
         long left = batchStart + gap - nanoTime();

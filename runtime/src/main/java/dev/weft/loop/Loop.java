@@ -32,6 +32,9 @@ public interface Loop {
     /** The caller, who holds the lock, has sent off a thread that others queue behind. The loop stays alert for it. */
     default void expectUrgent() {}
 
+    /** As {@link #expectUrgent}, for a thread that has this process almost to itself. */
+    default void expectLone() {}
+
     /** Whether the calling thread has used up its time slice, and should yield. Needs no lock. */
     default boolean sliceUsed() {
         return false;

@@ -32,6 +32,7 @@ final class Pacer {
     private int stretches;
     private int idleWindows;
     private long gapNanos;
+    private double coreWait;
 
     /** {@code onCoreWait} hears, while threads run, the leader's time spent waiting for a core over its time on one. */
     Pacer(DoubleConsumer onCoreWait) {
@@ -60,6 +61,11 @@ final class Pacer {
         return gapNanos < SHORTEST_GAP_NANOS ? 0 : gapNanos;
     }
 
+    /** Whether the leader hardly waited for a core when it was last busy. */
+    boolean hasCoresToSpare() {
+        return coreWait < Scheduler.CORES_TO_SPARE;
+    }
+
     private double sample(OsThread leader) {
         OsThread.Usage before = usage;
         usage = leader.usage();
@@ -68,6 +74,7 @@ final class Pacer {
             return 0;
         }
         double waiting = (usage.waitNanos() - before.waitNanos()) / (1.0 + usage.runNanos() - before.runNanos());
+        coreWait += (waiting - coreWait) / 2;
         onCoreWait.accept(waiting);
         return waiting;
     }

@@ -50,7 +50,7 @@ final class Scheduler {
     /** The leader's time spent waiting for a core, over its time on one. */
     private static final double SHORT_OF_CORES = 0.5;
 
-    private static final double CORES_TO_SPARE = 0.15;
+    static final double CORES_TO_SPARE = 0.15;
 
     /** One is too few: a slice is wall time, so a carrier that loses its core may get nothing done in it. */
     private static final int HURRIED_STRETCHES = 4;

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.Loop;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.link.Links;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
     /** Among hundreds of nodes one is always behind for this long, and a warning from any stops an origin's starts. */
     private static final long SLOW_MOMENT_NANOS = 300 * Limits.MILLI;
+
+    /** With no more than this many here, a thread is a lone one; see {@link Loop#expectLone}. */
+    private static final int FEW_THREADS = 3;
 
     private final Site site;
 
@@ -142,6 +146,8 @@ final class Calls {
         }
         if (strand.isUrgent()) {
             site.loop.expectUrgent();
+        } else if (site.strands.size() <= FEW_THREADS) {
+            site.loop.expectLone();
         }
     }
 

@@ -39,6 +39,10 @@ final class Backlog {
         drained = ready.isEmpty();
     }
 
+    boolean isDrained() {
+        return drained;
+    }
+
     boolean isStanding() {
         return coarseNanos - promptNanos > STANDING_NANOS;
     }

@@ -61,7 +61,6 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** When the sleep ends by itself. Guarded by the lock. */
     private long sleepDeadline;
 
-
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
         this.sockets = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
@@ -126,7 +125,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     @Override
     public void expectUrgent() {
-        alertness.urgentLeft(nanoTime());
+        long now = nanoTime();
+        alertness.urgentLeft(now);
+        scheduler.cutBatch(now);
     }
 
     @Override
@@ -270,8 +271,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** Returns how long the loop may sleep. */
     private long runBatch(long start) {
         long now = start;
-        long deadline = now + BATCH_NANOS;
-        scheduler.beginBatch(deadline);
+        scheduler.beginBatch(now + BATCH_NANOS);
         scheduler.backlog.batchBegins(now);
         while (true) {
             runDue(now);
@@ -283,7 +283,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
                     guard(batchEnd.remove());
                 }
                 now = nanoTime();
-                if (now - deadline >= 0 || failed.get() || (!scheduler.hasReady() && posted.isEmpty())) {
+                if (scheduler.isBatchOver(now) || failed.get() || (!scheduler.hasReady() && posted.isEmpty())) {
                     return prepareSleep(now);
                 }
             }

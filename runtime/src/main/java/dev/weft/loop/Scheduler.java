@@ -181,6 +181,20 @@ final class Scheduler {
         readmitRefused();
     }
 
+    /**
+     * Ends the batch early, so that its messages leave. Not if the last one left threads waiting: short batches cost
+     * more, and would feed a backlog.
+     */
+    void cutBatch(long now) {
+        if (backlog.isDrained() && urgent.isEmpty()) {
+            batchDeadline = now;
+        }
+    }
+
+    boolean isBatchOver(long now) {
+        return now - batchDeadline >= 0;
+    }
+
     boolean sliceUsed() {
         Thread current = Thread.currentThread();
         for (Carrier carrier : pool.carriers) {
@@ -261,7 +275,7 @@ final class Scheduler {
             long owedUntil = now + owedNanos;
             for (Task task = takeReady();
                     task != null;
-                    task = now - owedUntil >= 0 && now - batchDeadline >= 0 ? null : takeReady()) {
+                    task = now - owedUntil >= 0 && isBatchOver(now) ? null : takeReady()) {
                 if (!run(carrier, task, now)) {
                     return;
                 }

@@ -23,10 +23,14 @@ import java.util.concurrent.CompletableFuture;
  *       right because neither call has returned.
  *   <li>The first copy goes to the origin and follows the outstanding calls. Each member on the way keeps it, and looks
  *       at it when the head comes back, before the next instruction.
- *   <li>That route stalls behind a paused member, so an interrupt that is not acknowledged soon goes to every member.
+ *   <li>In a small cluster every node gets a copy at once, which reaches a head that stays put in one hop.
+ *   <li>The chain stalls behind a paused member, so an interrupt that is not acknowledged soon goes to every member.
  * </ul>
  */
 final class Interrupts {
+    /** Up to this many, a copy for each costs no more than following a long chain does. */
+    private static final int FEW_MEMBERS = 16;
+
     private static final long BROADCAST_AFTER_NANOS = 40 * Limits.MILLI;
     private static final long BROADCAST_EVERY_NANOS = 10 * Limits.MILLI;
 
@@ -76,6 +80,13 @@ final class Interrupts {
         }
         notBroadcast.add(sent);
         site.send(thread.origin(), sent.interrupt);
+        if (site.view().members().size() <= FEW_MEMBERS) {
+            for (View.Member member : site.view().members()) {
+                if (member.isNode() && member.incarnation() != thread.origin()) {
+                    site.send(member.incarnation(), sent.interrupt);
+                }
+            }
+        }
         return sent.done;
     }
 

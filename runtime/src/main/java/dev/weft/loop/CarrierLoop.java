@@ -136,6 +136,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public long paceNanos() {
+        return pacer.gapNanos();
+    }
+
+    @Override
     public Thread newThread(Runnable body, Gate gate) {
         return new Task(scheduler, body, gate).thread;
     }

@@ -35,6 +35,11 @@ public interface Loop {
     /** As {@link #expectUrgent}, for a thread that has this process almost to itself. */
     default void expectLone() {}
 
+    /** How far apart batches are being kept for want of cores, or 0. The caller holds the lock. */
+    default long paceNanos() {
+        return 0;
+    }
+
     /** Whether the calling thread has used up its time slice, and should yield. Needs no lock. */
     default boolean sliceUsed() {
         return false;

@@ -58,6 +58,10 @@ final class Pacer {
             batches = 0;
             stretches = 0;
         }
+        return gapNanos();
+    }
+
+    long gapNanos() {
         return gapNanos < SHORTEST_GAP_NANOS ? 0 : gapNanos;
     }
 

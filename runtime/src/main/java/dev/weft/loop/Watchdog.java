@@ -20,10 +20,10 @@ import java.util.function.Consumer;
  */
 final class Watchdog {
     private static final long SLICE_NANOS = 1_500_000;
-    private static final long CALM_TICK_NANOS = 4_000_000;
+    private static final long CALM_TICK_NANOS = 8_000_000;
     private static final long ALERT_TICK_NANOS = 500_000;
     private static final int ALERT_TICKS = 12;
-    private static final int QUIET_TICKS_BEFORE_SLEEP = 5;
+    private static final int QUIET_TICKS_BEFORE_SLEEP = 3;
 
     /** CPU time in which woven code would have reached a poll. */
     private static final long GRACE_NANOS = 1_500_000;

@@ -25,6 +25,9 @@ final class Log {
      */
     private static final long BUSY_GAP_NANOS = 2_000_000;
 
+    /** A thread waits for a commit once, and for a batch at every hop. So short of cores, commits are spaced wider. */
+    private static final int PACES_PER_COMMIT = 4;
+
     private static final long BUSY_WINDOW_NANOS = 20_000_000;
     private static final int BUSY_RECORDS = 200;
 
@@ -138,8 +141,9 @@ final class Log {
             windowStartNanos = now;
             windowRecords = 0;
         }
-        if (busy && now - cutAtNanos < BUSY_GAP_NANOS && gathering.size() < MAX_KEPT_BUFFER / 4) {
-            loop.schedule(cutAtNanos + BUSY_GAP_NANOS - now, this::cut);
+        long gap = Math.max(busy ? BUSY_GAP_NANOS : 0, PACES_PER_COMMIT * loop.paceNanos());
+        if (now - cutAtNanos < gap && gathering.size() < MAX_KEPT_BUFFER / 4) {
+            loop.schedule(cutAtNanos + gap - now, this::cut);
         } else {
             cut();
         }

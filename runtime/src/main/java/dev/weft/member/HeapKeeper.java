@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -15,8 +16,11 @@ public final class HeapKeeper {
 
     private static final long LONGEST_REST_NANOS = 12_000_000_000L;
 
+    /** A cycle starts at a random time within this many times the length of the last. */
+    private static final int SPREAD_CYCLES = 20;
+
     /** Growth by this much more ends a rest. */
-    private static final long REST_BYTES = 512 << 20;
+    private static final long REST_BYTES = 256 << 20;
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -38,14 +42,19 @@ public final class HeapKeeper {
             LockSupport.parkNanos(START_LOOK_NANOS);
             live = used() - live > Math.max(START_GROWTH_BYTES, live / 4) ? collect() : live;
         }
+        long cycleNanos = 0;
         for (long restUntil = System.nanoTime(); ; ) {
             LockSupport.parkNanos(LOOK_NANOS);
             live = Math.min(live, used());
             long start = System.nanoTime();
             if (used() - live > Math.max(LEAST_GROWTH_BYTES, live) + (start - restUntil < 0 ? REST_BYTES : 0)) {
+                // Nodes under one load fill up together, and would take all of a machine's cores at once.
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(1 + SPREAD_CYCLES * cycleNanos));
+                start = System.nanoTime();
                 live = collect();
                 long end = System.nanoTime();
-                restUntil = end + Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (end - start));
+                cycleNanos = Math.min(LONGEST_REST_NANOS / REST_PER_CYCLE, end - start);
+                restUntil = end + REST_PER_CYCLE * cycleNanos;
             }
         }
     }

@@ -92,6 +92,7 @@ final class Log {
         this.appended = recovered.end;
         this.durable = recovered.end;
         this.windowStartNanos = loop.nanoTime();
+        this.cutAtNanos = windowStartNanos;
         this.segments = new Segments(loop, disk, janitor, sizes, recovered, this::janitorDone);
     }
 

@@ -66,6 +66,30 @@ public final class Locking {
         assertThat(taken.get()).isEqualTo(5);
     }
 
+    public static void refusesANullLockOfASharedType() {
+        assertThatThrownBy(() -> holdsInBlock(null)).isInstanceOf(NullPointerException.class);
+        assertThat(holdsInBlock(box("a"))).isTrue();
+    }
+
+    private static boolean holdsInBlock(Box box) {
+        synchronized (box) {
+            return Thread.holdsLock(box);
+        }
+    }
+
+    /** The compiler gives both blocks one local, and only the second needs the JVM's monitor. */
+    public static void locksASharedAndAPlainObjectInTurn() {
+        Box box = box("a");
+        Object plain = new Object();
+        synchronized (box) {
+            assertThat(Thread.holdsLock(box)).isTrue();
+        }
+        synchronized (plain) {
+            assertThat(Thread.holdsLock(plain)).isTrue();
+        }
+        assertThat(Thread.holdsLock(box) || Thread.holdsLock(plain)).isFalse();
+    }
+
     public static void locksThroughAnyHandle() throws InterruptedException {
         Predicate<Object> holds = Thread::holdsLock;
         Object monitor = box("a");

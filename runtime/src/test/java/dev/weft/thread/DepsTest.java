@@ -38,6 +38,17 @@ class DepsTest {
     }
 
     @Test
+    void withoutDropsOnlyThatShardAndTerm() {
+        for (int round = 0; round < 2_000; round++) {
+            Map<Long, Long> expected = new TreeMap<>();
+            Deps rest = random(expected).without(1, 2);
+            expected.remove(12L);
+
+            assertThat(entries(rest)).containsExactlyEntriesOf(expected);
+        }
+    }
+
+    @Test
     void aFilteredSetSurvivesTheWire() {
         for (int round = 0; round < 2_000; round++) {
             Map<Long, Long> expected = new TreeMap<>();

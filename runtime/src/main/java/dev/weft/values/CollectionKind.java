@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.ConcurrentModificationException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +68,9 @@ class CollectionKind extends Kind {
         if (first == null && value instanceof Collection<?> elements) {
             return elements.toArray();
         }
+        if (first == null && value instanceof HashMap<?, ?> map) {
+            return keysAndValues(map);
+        }
         List<@Nullable Object> parts = new ArrayList<>();
         if (first != null) {
             parts.add(first.get(ownerOfFirst(value)));
@@ -79,6 +84,22 @@ class CollectionKind extends Kind {
             parts.addAll((Collection<?>) value);
         }
         return parts.toArray();
+    }
+
+    private static @Nullable Object[] keysAndValues(HashMap<?, ?> map) {
+        @Nullable Object[] parts = new Object[2 * map.size()];
+        int[] next = {0};
+        map.forEach((key, mapped) -> {
+            if (next[0] < parts.length) {
+                parts[next[0]] = key;
+                parts[next[0] + 1] = mapped;
+            }
+            next[0] += 2;
+        });
+        if (next[0] != parts.length) {
+            throw new ConcurrentModificationException();
+        }
+        return parts;
     }
 
     @Override

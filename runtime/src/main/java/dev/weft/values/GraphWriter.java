@@ -23,19 +23,30 @@ final class GraphWriter {
     /** Leaves out what only caches. Such bytes can be compared, but not read. */
     boolean skipsCaches;
 
+    /** Records what is written. */
+    @Nullable
+    Tape tape;
+
     private final int limit;
     private final long end;
-    private final Numbering objects = new Numbering();
-    private final Numbering types = new Numbering();
+    private final Numbering objects;
+    private final Numbering types;
     private @Nullable Map<String, Integer> longStrings;
     private @Nullable List<Object> carried;
     private @Nullable KeyCheck keys;
     private long queuePlaces;
     private Node top;
+    private boolean isSequel;
     private boolean isCall;
     private boolean isState;
 
     GraphWriter(Kinds kinds, Out out, int limit, @Nullable Object[] roots) {
+        this(kinds, out, limit, roots, new Numbering(), new Numbering());
+    }
+
+    private GraphWriter(Kinds kinds, Out out, int limit, @Nullable Object[] roots, Numbering objects, Numbering types) {
+        this.objects = objects;
+        this.types = types;
         this.kinds = kinds;
         this.out = out;
         this.limit = limit;
@@ -67,8 +78,12 @@ final class GraphWriter {
             top.begun = 1;
             // The body takes number 0 under another identity: a field that holds it holds a reference.
             objects.numberOrAdd(this);
+            if (tape != null) {
+                tape.add(body, out.size());
+            }
             open(body, kind.forValue(body));
             walk();
+            spoilIf(keys != null || carried != null);
             if (keys != null) {
                 keys.run(kinds, "cannot save " + body.getClass().getName());
             }
@@ -77,6 +92,37 @@ final class GraphWriter {
             }
         } catch (Unfit e) {
             throw e.refusal("cannot save " + body.getClass().getName() + top.path(top.begun - 1));
+        }
+    }
+
+    /** A writer of more parts of the same state, with a buffer of its own. The two number things alike. */
+    GraphWriter sequel(Tape record) {
+        longStrings = longStrings != null ? longStrings : new HashMap<>();
+        GraphWriter sequel = new GraphWriter(kinds, new Out(), limit, Kind.NO_PARTS, objects, types);
+        sequel.longStrings = longStrings;
+        sequel.tape = record;
+        sequel.isSequel = true;
+        return sequel;
+    }
+
+    /** For a {@link #sequel}. */
+    void writeOne(@Nullable Object value) {
+        @Nullable Object[] roots = {value};
+        top = new Node(null, Roots.KIND, roots, roots);
+        isState = true;
+        walk();
+        isState = false;
+        spoilIf(keys != null || carried != null);
+    }
+
+    /** How many objects and long strings it has numbered, with its sequels. */
+    int numbered() {
+        return objects.items().size() + (longStrings == null ? 0 : longStrings.size());
+    }
+
+    private void spoilIf(boolean condition) {
+        if (tape != null && condition) {
+            tape.spoilt = true;
         }
     }
 
@@ -100,6 +146,9 @@ final class GraphWriter {
     }
 
     private void write(@Nullable Object value) {
+        if (tape != null) {
+            tape.add(value, out.size());
+        }
         if (value == null) {
             out.u8(Tag.NULL);
         } else if (value instanceof String text) {
@@ -112,7 +161,9 @@ final class GraphWriter {
             out.u8(flag ? Tag.TRUE : Tag.FALSE);
         } else {
             Kind kind = kinds.of(value.getClass()).forValue(value);
+            spoilIf(tape != null && kind.hasIdentity && kind != kinds.of(value.getClass()));
             if (kind instanceof ObjectKind object && object.mayBeSentinel) {
+                spoilIf(isSequel); // whether it is one depends on what holds it
                 kind = kinds.constants.kindOf(value, kind, top);
             }
             if (isState && kind instanceof ObjectKind object && object.dropsFields) {
@@ -125,6 +176,9 @@ final class GraphWriter {
             int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
             if (number >= 0) {
                 out.u8(Tag.SAME_OBJECT).varint(number);
+                if (tape != null) {
+                    tape.lastMentioned = Math.max(tape.lastMentioned, number);
+                }
             } else {
                 open(value, kind);
             }
@@ -143,6 +197,7 @@ final class GraphWriter {
             mutable += stride;
         }
         if (isState && mutable < parts.length) {
+            spoilIf(true);
             Set<@Nullable Object> keys = HashSet.newHashSet(parts.length / stride);
             for (int i = first; i < parts.length; i += stride) {
                 if (!keys.add(parts[i])) {
@@ -152,7 +207,7 @@ final class GraphWriter {
         }
     }
 
-    private boolean mayChangeHash(@Nullable Object key) {
+    boolean mayChangeHash(@Nullable Object key) {
         if (key == null || key instanceof String || key instanceof Integer || key instanceof Long) {
             return false;
         }
@@ -168,6 +223,9 @@ final class GraphWriter {
             Integer number = longStrings.putIfAbsent(text, longStrings.size());
             if (number != null) {
                 out.u8(Tag.SAME_STRING).varint(number);
+                if (tape != null) {
+                    tape.repeatsStrings = true;
+                }
                 return;
             }
         }
@@ -182,16 +240,26 @@ final class GraphWriter {
         } else {
             out.varint((long) Tag.FIRST_TYPE + type);
         }
+        @Nullable Object[] parts = writeHead(value, kind);
+        if (tape != null) {
+            tape.opened(kind, type, parts.length);
+        }
+        need(parts.length);
+        if (parts.length > 0) {
+            top = new Node(top, kind, value, parts);
+        }
+    }
+
+    /** Writes what comes between the value's type and its parts, and returns those. */
+    @Nullable
+    Object[] writeHead(Object value, Kind kind) {
         int headAt = out.u8(0).size();
         @Nullable Object[] parts = kind.write(value, this);
         setHeadLength(headAt);
         if (kind.hasIdentity) {
             out.varint(parts.length);
         }
-        need(parts.length);
-        if (parts.length > 0) {
-            top = new Node(top, kind, value, parts);
-        }
+        return parts;
     }
 
     /** One byte was left for the length; a longer head moves up to make room. */

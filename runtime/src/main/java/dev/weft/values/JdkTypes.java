@@ -35,6 +35,7 @@ public final class JdkTypes {
                 Optional OptionalInt OptionalLong OptionalDouble Random KeyValueHolder AbstractMap$SimpleEntry
                 AbstractMap$SimpleImmutableEntry Arrays$ArrayList Comparators$NullComparator IntSummaryStatistics
                 LongSummaryStatistics DoubleSummaryStatistics StringJoiner ImmutableCollections$SubList ImmutableCollections$ListItr""");
+        add(names, "java.util.stream.", "Collectors$Partition");
         add(names, "jdk.internal.util.", "NullableKeyValueHolder");
         add(names, "java.util.Collections$", """
                 SingletonList SingletonSet SingletonMap CopiesList ReverseComparator2 SetFromMap SequencedSetFromMap

@@ -40,6 +40,9 @@ final class ObjectKind extends Kind {
     /** Null until an object of this class is read with a field that the class does not have. */
     private volatile @Nullable CarriedFields carried;
 
+    /** Whether a state of this class has been large enough for a {@link Revision}; also a hint. */
+    boolean hasBeenLarge;
+
     private ObjectKind(
             Class<?> type,
             Layout layout,

@@ -23,8 +23,14 @@ public final class ValueCodec implements Values {
     /** A synchronized collection is read without its lock, which a parked thread may hold; a torn read is retried. */
     private static final int SAVE_ATTEMPTS = 64;
 
+    /** A {@link Revision} is for a state of at least this size, with a value in at least so many bytes. */
+    private static final int LEAST_DRAFT_BYTES = 1 << 14;
+
+    private static final int BYTES_PER_VALUE = 256;
+
     private final Kinds kinds;
     private final Heap heap;
+    private final Drafts drafts = new Drafts();
 
     private final Scratch scratch = new Scratch();
 
@@ -63,10 +69,40 @@ public final class ValueCodec implements Values {
     @Override
     public byte[] save(Object body) {
         ObjectKind kind = kinds.ofBody(body.getClass());
+        Drafts.Entry entry = kind.hasBeenLarge ? drafts.take(body) : null;
+        byte[] revised = entry == null ? null : revise(entry);
+        return revised != null ? revised : write(body, kind, entry);
+    }
+
+    private byte @Nullable [] revise(Drafts.Entry entry) {
+        Revision.Draft old = entry.draft;
+        // Its writer holds on to all that has ever been in the state.
+        if (old == null || old.writer().numbered() > 2 * old.tape().size) {
+            return null;
+        }
+        Revision.Draft draft;
+        try {
+            draft = new Revision(old).run();
+        } catch (Unfit | ConcurrentModificationException e) {
+            draft = null; // writing it afresh names the field, or tries again
+        }
+        entry.draft = draft;
+        if (draft == null) {
+            entry.failed();
+            return null;
+        }
+        entry.succeeded();
+        drafts.put(entry);
+        return draft.state();
+    }
+
+    private byte[] write(Object body, ObjectKind kind, Drafts.@Nullable Entry entry) {
         for (int attempt = 1; ; attempt++) {
             Out out = scratch.take();
+            GraphWriter writer = new GraphWriter(kinds, out, MAX_STATE_BYTES, new Object[] {body});
+            writer.tape = entry != null && entry.wantsTape() ? new Tape(LEAST_DRAFT_BYTES / BYTES_PER_VALUE) : null;
             try {
-                new GraphWriter(kinds, out, MAX_STATE_BYTES, new Object[] {body}).writeBody(body, kind);
+                writer.writeBody(body, kind);
             } catch (ConcurrentModificationException e) {
                 if (attempt < SAVE_ATTEMPTS) {
                     continue;
@@ -74,8 +110,26 @@ public final class ValueCodec implements Values {
                 throw new Unfit("another thread keeps changing one of its collections. Use a concurrent collection", e)
                         .refusal("cannot save " + body.getClass().getName());
             }
-            return scratch.finish(out);
+            byte[] state = scratch.finish(out);
+            if (state.length >= LEAST_DRAFT_BYTES && entry != null) {
+                remember(entry, state, writer);
+            } else if (state.length >= LEAST_DRAFT_BYTES) {
+                kind.hasBeenLarge = true;
+                drafts.put(new Drafts.Entry(body));
+            }
+            return state;
         }
+    }
+
+    /** A state that is mostly arrays of primitives is written as quickly as it is compared. */
+    private void remember(Drafts.Entry entry, byte[] state, GraphWriter writer) {
+        Tape tape = writer.tape;
+        boolean useful = tape != null && !tape.spoilt && tape.size > state.length / BYTES_PER_VALUE;
+        entry.draft = tape != null && useful ? new Revision.Draft(state, tape, writer) : null;
+        if (tape != null && !useful) {
+            entry.failed();
+        }
+        drafts.put(entry);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.weft.Weft;
 import dev.weft.tests.differential.programs.Constructors;
 import dev.weft.tests.differential.programs.Escapes;
 import dev.weft.tests.differential.programs.Habits;
+import dev.weft.tests.differential.programs.Freight;
 import dev.weft.tests.differential.programs.Interrupts;
 import dev.weft.tests.differential.programs.Language;
 import dev.weft.tests.differential.programs.Lifecycle;
@@ -52,6 +53,7 @@ public final class Rounds {
             Locks.class,
             State.class,
             Habits.class,
+            Freight.class,
             Lifecycle.class,
             Refusals.class,
             Limits.class,

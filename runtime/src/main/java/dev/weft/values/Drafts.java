@@ -1,0 +1,60 @@
+package dev.weft.values;
+
+import java.lang.ref.SoftReference;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is kept of the last few large saves, for a {@link Revision}. A tape costs time and memory, so a body gets one
+ * only when it is saved again soon, and less often each time that its tape turns out to be of no use.
+ */
+final class Drafts {
+    private static final int MOST_BODIES = 8;
+    private static final int LONGEST_REST = 64;
+
+    private final ArrayDeque<SoftReference<Entry>> recent = new ArrayDeque<>();
+
+    /** One body's. Whoever uses it has taken it out. */
+    static final class Entry {
+        private final Object body;
+        private int rest;
+        private int failures;
+
+        Revision.@Nullable Draft draft;
+
+        Entry(Object body) {
+            this.body = body;
+        }
+
+        boolean wantsTape() {
+            return rest-- <= 0;
+        }
+
+        void failed() {
+            failures = Math.min(2 * failures + 1, LONGEST_REST);
+            rest = failures / 2;
+        }
+
+        void succeeded() {
+            failures = 0;
+        }
+    }
+
+    synchronized @Nullable Entry take(Object body) {
+        for (var each = recent.iterator(); each.hasNext(); ) {
+            Entry entry = each.next().get();
+            if (entry != null && entry.body == body) {
+                each.remove();
+                return entry;
+            }
+        }
+        return null;
+    }
+
+    synchronized void put(Entry entry) {
+        recent.addFirst(new SoftReference<>(entry));
+        if (recent.size() > MOST_BODIES) {
+            recent.removeLast();
+        }
+    }
+}

@@ -1,0 +1,272 @@
+package dev.weft.values;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a body's state from its last one. It looks at every mutable object, so it trusts no marks, but it only compares
+ * each with the {@link Tape}: no object is hashed and no string is read, which is where writing spends its time.
+ *
+ * <p>The result is the very bytes that a {@link GraphWriter} would give. Where an edit would renumber a type or something
+ * that is mentioned twice, or where an object has moved, it gives up. Used once.
+ */
+final class Revision {
+    /** How many neighbouring parts can be seen to have gone. */
+    private static final int MOST_SKIPPED = 16;
+
+    /** Past one edit for so many values, writing afresh is as quick. */
+    private static final int VALUES_PER_EDIT = 16;
+
+    private static final int FETCHED_AT_ONCE = 256;
+
+    /** The last state, and the writer that made it, which knows every type, object and long string that was in it. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Draft(byte[] state, Tape tape, GraphWriter writer) {}
+
+    /** Replaces these bytes and values by those in a stretch of the new ones. */
+    private record Edit(int start, int end, int from, int to, int newStart, int newEnd, int newFrom, int newTo) {}
+
+    /** An object whose parts are being compared. */
+    private static final class Level {
+        final @Nullable Level parent;
+        final Object value;
+        final @Nullable Object[] parts;
+        int next;
+
+        /** Its parts on the tape that have been neither kept nor dropped. */
+        int left;
+
+        Level(@Nullable Level parent, Object value, @Nullable Object[] parts, int left) {
+            this.parent = parent;
+            this.value = value;
+            this.parts = parts;
+            this.left = left;
+        }
+    }
+
+    private final Draft draft;
+    private final byte[] state;
+    private final Tape tape;
+    private final Tape added = new Tape(16);
+    private final GraphWriter writer;
+    private final Out out;
+    private final List<Edit> edits = new ArrayList<>();
+
+    /** The next place on the tape, and how many objects come before it. */
+    private int place;
+
+    private int objects;
+
+    private int fetched;
+
+    /** Keeps the compiler from dropping the reads of {@link #fetchAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private int sink;
+
+    Revision(Draft draft) {
+        this.draft = draft;
+        this.state = draft.state;
+        this.tape = draft.tape;
+        this.writer = draft.writer.sequel(added);
+        this.out = writer.out;
+    }
+
+    /** Null if the body must be written afresh. Either way, the old draft is used up. */
+    @Nullable
+    Draft run() {
+        Level level = keep(null);
+        while (level != null) {
+            if (level.next < level.parts.length && level.left > 0 && level.parts[level.next] == tape.values[place]) {
+                level.next++;
+                level.left--;
+                level = keep(level);
+            } else if (level.next == level.parts.length && level.left == 0) {
+                level = level.parent;
+            } else if (!mend(level) || edits.size() > tape.size / VALUES_PER_EDIT) {
+                return null;
+            }
+        }
+        return added.spoilt ? null : edits.isEmpty() ? draft : applyEdits();
+    }
+
+    /** Goes past the value on the tape, which is still where it was. Returns the level to go on in. */
+    private @Nullable Level keep(@Nullable Level level) {
+        if (place >= fetched) {
+            fetchAhead();
+        }
+        int at = place++;
+        Kind kind = tape.kinds[at];
+        if (kind == null) {
+            return level;
+        }
+        objects++;
+        Object value = Objects.requireNonNull(tape.values[at]);
+        int newStart = out.size();
+        @Nullable Object[] parts = writer.writeHead(value, kind);
+        int start = headOf(at);
+        int end = offset(place);
+        if (Arrays.equals(out.array(), newStart, out.size(), state, start, end)) {
+            out.truncate(newStart);
+        } else {
+            edits.add(new Edit(start, end, place, place, newStart, out.size(), 0, 0));
+        }
+        int left = tape.counts[at];
+        tape.counts[at] = parts.length;
+        return parts.length == 0 && left == 0 ? level : new Level(level, value, parts, left);
+    }
+
+    /** The objects lie all over the heap. In a loop as short as this, the processor waits for many of them at once. */
+    private void fetchAhead() {
+        fetched = Math.min(tape.size, place + FETCHED_AT_ONCE);
+        int arrays = 0;
+        for (int at = place; at < fetched; at++) {
+            arrays += tape.kinds[at] != null && tape.values[at] instanceof long[] ? 1 : 0;
+        }
+        sink += arrays;
+    }
+
+    /** Any way to line up the parts gives the right bytes; a good one gives few edits. */
+    private boolean mend(Level level) {
+        int gone = level.next == level.parts.length ? level.left : distanceToNext(level);
+        if (gone == 0) {
+            return insert(level);
+        }
+        level.left -= gone;
+        return drop(gone);
+    }
+
+    /** How many parts on the tape come before the level's next, or 0 if that seems new. */
+    private int distanceToNext(Level level) {
+        Object wanted = level.parts[level.next];
+        int at = place;
+        for (int skipped = 1; skipped < Math.min(level.left, MOST_SKIPPED); skipped++) {
+            at = tape.after(at);
+            // A value such as null or TRUE is everywhere, so what follows it must agree too.
+            if (tape.values[at] == wanted
+                    && (tape.kinds[at] != null
+                            || level.next + 1 == level.parts.length
+                            || (skipped + 1 < level.left && tape.values[at + 1] == level.parts[level.next + 1]))) {
+                return skipped;
+            }
+        }
+        return 0;
+    }
+
+    private boolean drop(int parts) {
+        int from = place;
+        for (int i = 0; i < parts; i++) {
+            place = tape.after(place);
+        }
+        int start = offset(from);
+        int end = offset(place);
+        edits.add(new Edit(start, end, from, place, 0, 0, 0, 0));
+        return !renumbers(tape, from, place) && tape.declarations.stream().noneMatch(at -> start <= at && at < end);
+    }
+
+    private boolean insert(Level level) {
+        int index = level.next++;
+        Object value = level.parts[index];
+        int start = offset(place);
+        int newStart = out.size();
+        int newFrom = added.size;
+        added.lastMentioned = 0;
+        added.lastType = -1;
+        writer.writeOne(value);
+        edits.add(new Edit(start, start, place, place, newStart, out.size(), newFrom, added.size));
+        boolean isKey =
+                level.value instanceof Set || (level.value instanceof Map && (level.parts.length - index) % 2 == 0);
+        return !added.spoilt
+                && !added.repeatsStrings
+                && added.declarations.isEmpty()
+                && (added.lastType < 0 || tape.declarations.get(added.lastType) < start)
+                && added.lastMentioned <= Math.min(tape.lastMentioned, objects - 1)
+                && !renumbers(added, newFrom, added.size)
+                && !(isKey && writer.mayChangeHash(value));
+    }
+
+    /** Whether adding or dropping these values here would change the number of something that is mentioned twice. */
+    private boolean renumbers(Tape values, int from, int to) {
+        for (int at = from; at < to; at++) {
+            if (values.kinds[at] != null
+                    ? objects <= tape.lastMentioned
+                    : tape.repeatsStrings
+                            && values.values[at] instanceof String text
+                            && text.length() >= Tag.LONG_STRING) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Draft applyEdits() {
+        long length = state.length;
+        int size = tape.size;
+        boolean inPlace = true;
+        for (Edit edit : edits) {
+            length += (edit.newEnd - edit.newStart) - (edit.end - edit.start);
+            size += (edit.newTo - edit.newFrom) - (edit.to - edit.from);
+            inPlace &= edit.newEnd - edit.newStart == edit.end - edit.start && edit.to == edit.from && edit.newTo == 0;
+        }
+        if (length > ValueCodec.MAX_STATE_BYTES) {
+            return null;
+        }
+        byte[] bytes = new byte[(int) length];
+        int read = 0;
+        int shift = 0;
+        for (Edit edit : edits) {
+            System.arraycopy(state, read, bytes, read + shift, edit.start - read);
+            System.arraycopy(out.array(), edit.newStart, bytes, edit.start + shift, edit.newEnd - edit.newStart);
+            shift += (edit.newEnd - edit.newStart) - (edit.end - edit.start);
+            read = edit.end;
+        }
+        System.arraycopy(state, read, bytes, read + shift, state.length - read);
+        return new Draft(bytes, inPlace ? tape : editedTape(size), draft.writer);
+    }
+
+    private Tape editedTape(int size) {
+        Tape edited = new Tape(size);
+        int read = 0;
+        int shift = 0;
+        for (Edit edit : edits) {
+            edited.append(tape, read, edit.from, shift);
+            edited.append(added, edit.newFrom, edit.newTo, edit.start + shift - edit.newStart);
+            shift += (edit.newEnd - edit.newStart) - (edit.end - edit.start);
+            read = edit.to;
+        }
+        edited.append(tape, read, tape.size, shift);
+        for (int declared : tape.declarations) {
+            edited.declarations.add(declared
+                    + edits.stream()
+                            .filter(edit -> edit.end <= declared)
+                            .mapToInt(edit -> (edit.newEnd - edit.newStart) - (edit.end - edit.start))
+                            .sum());
+        }
+        edited.lastMentioned = tape.lastMentioned;
+        edited.repeatsStrings = tape.repeatsStrings;
+        return edited;
+    }
+
+    private int offset(int at) {
+        return at == tape.size ? state.length : tape.offsets[at];
+    }
+
+    /** Where the value's bytes go on after its type. */
+    private int headOf(int at) {
+        int start = tape.offsets[at];
+        if (state[start] >= Tag.FIRST_TYPE) {
+            return start + 1;
+        }
+        In in = new In(state, start, state.length - start);
+        if (in.count() == Tag.NEW_TYPE) {
+            in.skip(in.count());
+        }
+        return in.position();
+    }
+}

@@ -21,14 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread runtime of one process, across its incarnations. */
 public final class ThreadRuntime implements Threads {
-    /** A thread that has made this many runtime calls without parking may be recursing without end. */
-    private static final int STEPS_BEFORE_PROBE = 256;
-
-    private static final int STEPS_BEFORE_DEPTH_CHECK = 4_096;
-
-    /** A yield ends a whole time slice, which counts as this many steps. */
-    private static final int STEPS_PER_SLICE = 128;
-
     /** A chain that stays on one node never parks, so it yields this often to move its frames off the carrier. */
     private static final int CALLS_BEFORE_YIELD = 64;
 
@@ -36,12 +28,10 @@ public final class ThreadRuntime implements Threads {
 
     private final Loop loop;
     private final Membership membership;
-    private final ClassLoader loader;
     private final Application application;
 
-    @SuppressWarnings("ThreadLocalUsage") // the simulation runs many runtimes in one JVM
-    private final ThreadLocal<@Nullable Strand> strands = new ThreadLocal<>();
-
+    private final CurrentStrand strands;
+    private final Holds holds;
     private final CurrentSite current;
     private final OtherThreads others;
 
@@ -63,8 +53,9 @@ public final class ThreadRuntime implements Threads {
         this.monitorNames = monitorNames;
         this.loop = loop;
         this.membership = membership;
-        this.loader = loader;
         this.current = new CurrentSite(loop);
+        this.strands = new CurrentStrand(loop, current, loader);
+        this.holds = new Holds(this, loop);
         this.others = new OtherThreads(this, current, loop);
         this.application = application.apply(this);
         links.handle(
@@ -139,14 +130,7 @@ public final class ThreadRuntime implements Threads {
     }
 
     Thread newThread(Strand strand, Runnable body) {
-        Thread thread = loop.newThread(
-                () -> {
-                    strands.set(strand);
-                    body.run();
-                },
-                strand);
-        thread.setContextClassLoader(loader);
-        return thread;
+        return strands.newThread(strand, body);
     }
 
     /** Whether no thread is inside a shared call or monitor here, so that leaving needs no barrier. Under the lock. */
@@ -166,47 +150,8 @@ public final class ThreadRuntime implements Threads {
         return strands.get() != null;
     }
 
-    /** The calling thread's strand. An ordinary thread that has left its failure behind gets a new one. */
     Strand strand() {
-        Strand strand = strands.get();
-        if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
-            step(strand);
-            return strand;
-        }
-        long askedNanos = loop.nanoTime();
-        Strand attached = current.await(site -> site.origin.attach());
-        attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
-        strands.set(attached);
-        return attached;
-    }
-
-    private static void step(Strand strand) {
-        if (++strand.steps > STEPS_BEFORE_PROBE) {
-            Stacks.probe();
-        }
-        count(strand, 1);
-    }
-
-    private static void count(Strand strand, int steps) {
-        strand.sinceDepthCheck += steps;
-        if (strand.sinceDepthCheck > STEPS_BEFORE_DEPTH_CHECK) {
-            strand.sinceDepthCheck = 0;
-            Stacks.limit();
-        }
-    }
-
-    private boolean isReborn(Strand strand, Death death) {
-        try (var _ = loop.lock()) {
-            if (strand.life == null || !strand.life.ordinary || strand.isInside()) {
-                death.error = null;
-                return false;
-            }
-            if (death.kicked) {
-                death.kicked = false;
-                strand.clearInterrupt();
-            }
-            return true;
-        }
+        return strands.require();
     }
 
     /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
@@ -294,75 +239,17 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void enter(Ref ref) {
-        Strand strand = strand();
-        long holder = strand.holder(ref);
-        if (holder != 0) {
-            try (var _ = loop.lock()) {
-                strand.checkAlive();
-                strand.footprint.push(holder, strand.nameOf(ref));
-                return;
-            }
-        }
-        Cell own = strand.innermost(ref);
-        if (own != null) {
-            strand.site.saves.unlocked.beforeHold(strand, own);
-            strand.site.monitors.enter(strand, own);
-            return;
-        }
-        try {
-            perform(strand, Op.ENTER, ref, Reply.EMPTY);
-        } catch (ThreadFailedError e) {
-            try (var _ = loop.lock()) {
-                strand.popHold(ref); // it may have died with the monitor, waiting to go on; no exit will follow
-            }
-            throw e;
-        }
+        holds.enter(strand(), ref);
     }
 
     @Override
     public void exit(Ref ref) {
-        Strand strand = Objects.requireNonNull(strands.get());
-        if (strand.death != null || strand.footprint.holdsTwice(strand.nameOf(ref))) {
-            try (var _ = loop.lock()) {
-                strand.popHold(ref);
-                strand.checkAlive();
-                return;
-            }
-        }
-        requireHold(strand, ref);
-        Cell own = strand.innermost(ref);
-        if (own != null) {
-            try {
-                strand.site.monitors.exit(strand, own);
-            } finally {
-                strand.resume();
-            }
-            return;
-        }
-        try {
-            strand.site.saves.unlocked.calling(strand);
-        } finally {
-            exitElsewhere(strand, ref); // even if that save is refused
-        }
-    }
-
-    private void exitElsewhere(Strand strand, Ref ref) {
-        try {
-            perform(strand, Op.EXIT, ref, Reply.EMPTY);
-        } finally {
-            try (var _ = loop.lock()) {
-                strand.popHold(ref);
-            }
-        }
+        holds.exit(Objects.requireNonNull(strands.get()), ref);
     }
 
     @Override
     public void await(Ref ref, long nanos) throws InterruptedException {
-        if (perform(
-                        requireHold(strand(), ref),
-                        Op.WAIT,
-                        ref,
-                        new Out(10).varint(nanos).toBytes())
+        if (holds.use(strand(), Op.WAIT, ref, new Out(10).varint(nanos).toBytes())
                 .yes()) {
             throw new InterruptedException();
         }
@@ -370,7 +257,7 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void signal(Ref ref, boolean all) {
-        perform(requireHold(strand(), ref), all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
+        holds.use(strand(), all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
     }
 
     @Override
@@ -382,21 +269,14 @@ public final class ThreadRuntime implements Threads {
     @Override
     public long fencingToken(Ref ref) {
         expose();
-        return perform(requireHold(strand(), ref), Op.TOKEN, ref, Reply.EMPTY).number();
-    }
-
-    private static Strand requireHold(Strand strand, Ref ref) {
-        if (strand.holder(ref) == 0) {
-            throw new IllegalMonitorStateException("current thread is not owner");
-        }
-        return strand;
+        return holds.use(strand(), Op.TOKEN, ref, Reply.EMPTY).number();
     }
 
     @Override
     public void locking() {
         Frame frame = frame();
         if (frame != null) {
-            step(frame.strand);
+            CurrentStrand.step(frame.strand);
         }
     }
 
@@ -450,35 +330,12 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void poll() {
-        Strand strand = strands.get();
-        if (strand != null) {
-            Death death = strand.death;
-            if (death == null) {
-                // Mostly the flag is up for another thread's slice. Every spinner comes here then, so take no lock.
-                boolean held = strand.site.lapsed || strand.mustKeepOut();
-                if (held && (strand.frame != null || strand.footprint.size() > 0)) {
-                    strand.await(() -> true);
-                }
-            } else if (death.mustStop(strand, loop.nanoTime())) {
-                death.error = null;
-                throw strand.failure(death);
-            }
-        }
-        if (loop.sliceUsed()) {
-            if (strand != null) {
-                count(strand, STEPS_PER_SLICE);
-            }
-            Thread.yield();
-        }
+        strands.poll();
     }
 
     @Override
     public void pollInHandler() {
-        Strand strand = strands.get();
-        Death death = strand == null ? null : strand.death;
-        if (strand != null && death != null && strand.isInside() && death.skipsHandlers(loop.nanoTime())) {
-            throw strand.failure(death);
-        }
+        strands.pollInHandler();
     }
 
     @Override

@@ -86,7 +86,7 @@ class CollectionKind extends Kind {
         return parts.toArray();
     }
 
-    private static @Nullable Object[] keysAndValues(HashMap<?, ?> map) {
+    private static @Nullable Object[] keysAndValues(Map<?, ?> map) {
         @Nullable Object[] parts = new Object[2 * map.size()];
         int[] next = {0};
         map.forEach((key, mapped) -> {

@@ -1,0 +1,120 @@
+package dev.weft.thread;
+
+import dev.weft.loop.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** Ties each Java thread to its strand, and stops it when it is dead, too deep or has had its turn. */
+final class CurrentStrand {
+    /** A thread that has made this many runtime calls without parking may be recursing without end. */
+    private static final int STEPS_BEFORE_PROBE = 256;
+
+    private static final int STEPS_BEFORE_DEPTH_CHECK = 4_096;
+
+    /** A yield ends a whole time slice, which counts as this many steps. */
+    private static final int STEPS_PER_SLICE = 128;
+
+    private final Loop loop;
+    private final CurrentSite current;
+    private final ClassLoader loader;
+
+    @SuppressWarnings("ThreadLocalUsage") // the simulation runs many runtimes in one JVM
+    private final ThreadLocal<@Nullable Strand> strands = new ThreadLocal<>();
+
+    CurrentStrand(Loop loop, CurrentSite current, ClassLoader loader) {
+        this.loop = loop;
+        this.current = current;
+        this.loader = loader;
+    }
+
+    /** Null if the calling Java thread is no logical thread yet. */
+    @Nullable
+    Strand get() {
+        return strands.get();
+    }
+
+    Thread newThread(Strand strand, Runnable body) {
+        Thread thread = loop.newThread(
+                () -> {
+                    strands.set(strand);
+                    body.run();
+                },
+                strand);
+        thread.setContextClassLoader(loader);
+        return thread;
+    }
+
+    /** The calling thread's strand. An ordinary thread that has left its failure behind gets a new one. */
+    Strand require() {
+        Strand strand = strands.get();
+        if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
+            step(strand);
+            return strand;
+        }
+        long askedNanos = loop.nanoTime();
+        Strand attached = current.await(site -> site.origin.attach());
+        attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
+        strands.set(attached);
+        return attached;
+    }
+
+    static void step(Strand strand) {
+        if (++strand.steps > STEPS_BEFORE_PROBE) {
+            Stacks.probe();
+        }
+        count(strand, 1);
+    }
+
+    private static void count(Strand strand, int steps) {
+        strand.sinceDepthCheck += steps;
+        if (strand.sinceDepthCheck > STEPS_BEFORE_DEPTH_CHECK) {
+            strand.sinceDepthCheck = 0;
+            Stacks.limit();
+        }
+    }
+
+    private boolean isReborn(Strand strand, Death death) {
+        try (var _ = loop.lock()) {
+            if (strand.life == null || !strand.life.ordinary || strand.isInside()) {
+                death.error = null;
+                return false;
+            }
+            if (death.kicked) {
+                death.kicked = false;
+                strand.clearInterrupt();
+            }
+            return true;
+        }
+    }
+
+    /** See {@link Threads#poll}. */
+    void poll() {
+        Strand strand = strands.get();
+        if (strand != null) {
+            Death death = strand.death;
+            if (death == null) {
+                // Mostly the flag is up for another thread's slice. Every spinner comes here then, so take no lock.
+                boolean held = strand.site.lapsed || strand.mustKeepOut();
+                if (held && (strand.frame != null || strand.footprint.size() > 0)) {
+                    strand.await(() -> true);
+                }
+            } else if (death.mustStop(strand, loop.nanoTime())) {
+                death.error = null;
+                throw strand.failure(death);
+            }
+        }
+        if (loop.sliceUsed()) {
+            if (strand != null) {
+                count(strand, STEPS_PER_SLICE);
+            }
+            Thread.yield();
+        }
+    }
+
+    void pollInHandler() {
+        Strand strand = strands.get();
+        Death death = strand == null ? null : strand.death;
+        if (strand != null && death != null && strand.isInside() && death.skipsHandlers(loop.nanoTime())) {
+            throw strand.failure(death);
+        }
+    }
+}

@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the parts of state that have escaped, for {@link Escapes}: it walks the heap from each static that a call or a
  * task has used. What the code put in a container counts as still there, since another thread may have taken it out
- * already. A static that is beyond its {@link WalkBudget} is left to the {@link Sweeper}.
+ * already. A static that is beyond its {@link WalkBudget} is left to the {@link Sweeper}, unless it is the application's own and
+ * the call is the first of its sort to use it.
  */
 final class Search {
     /** How far a value that was handed over, and the container that took it, are looked for whatever the budget. */
     private static final int HAND_OVER_STEPS = 4_000;
+
+    private static final int STEPS_BEFORE_POLL = 8_192;
 
     private static final String SOME_QUEUE = "a queue";
 
@@ -47,6 +50,9 @@ final class Search {
             String route = root.getValue();
             WalkBudget budget = escapes.route(route).budget;
             int limit = Math.max(budget.allowance(), carried.isEmpty() ? 0 : HAND_OVER_STEPS);
+            if (giver != null && frame != null && isNewToOwnStatic(giver, frame, route)) {
+                limit = Integer.MAX_VALUE;
+            }
             boolean whole = reach.routes.getOrDefault(route, true);
             int steps = limit == 0 ? 1 : scan(root.getKey(), route, whole, limit, frame, own, carried);
             budget.spend(steps);
@@ -64,6 +70,13 @@ final class Search {
                         left.getKey(), left.getValue(), Objects.requireNonNullElse(unfinished, SOME_QUEUE), frame, own);
             }
         }
+    }
+
+    /** Libraries have many large statics, and a cold node has no time to walk them all for each method. */
+    private boolean isNewToOwnStatic(Identity giver, Frame frame, String route) {
+        return escapes.route(route).isFirstUse(giver.type.type, frame.touched())
+                && route.startsWith(
+                        "the static " + giver.type.type.getPackageName().replaceFirst("^(\\w+\\.\\w+).*", "$1"));
     }
 
     /** The giver's parts, which are listed only if someone asks. */
@@ -129,7 +142,11 @@ final class Search {
             IdentityHashMap<Object, List<Object>> carried) {
         List<Object> met = new ArrayList<>();
         List<Object> containers = new ArrayList<>();
+        int[] seen = {0};
         int steps = values.walk(root, limit, value -> {
+            if (++seen[0] % STEPS_BEFORE_POLL == 0) {
+                Hooks.poll();
+            }
             if (!carried.isEmpty() && carried.containsKey(value)) {
                 containers.add(value);
             }

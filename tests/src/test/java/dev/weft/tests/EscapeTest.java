@@ -85,6 +85,10 @@ class EscapeTest {
             lists.put("kept", list);
         }
 
+        List<String> find(String key) {
+            return lists.get(key);
+        }
+
         synchronized List<String> remove() {
             return lists.remove("kept");
         }
@@ -100,6 +104,7 @@ class EscapeTest {
     @Shared
     static class Log {
         private final List<String> lines = new ArrayList<>();
+        private List<String> adopted = List.of();
         private int count;
 
         void toAQueue() throws InterruptedException {
@@ -131,6 +136,10 @@ class EscapeTest {
             Node.BEANS.firePropertyChange("level", 1, 2);
         }
 
+        void fromACrowd() {
+            adopted = Crowd.ALL.find("7");
+        }
+
         void toACallback() {
             var _ = Node.LATER.thenAccept(new Adder(lines));
         }
@@ -152,7 +161,7 @@ class EscapeTest {
         }
 
         String read() {
-            return lines + " " + count;
+            return (adopted.isEmpty() ? lines : adopted) + " " + count;
         }
     }
 
@@ -299,6 +308,18 @@ class EscapeTest {
                 () -> {
                     log.fire();
                     return null;
+                },
+                "[line] 0");
+    }
+
+    @Test
+    void aCallChangesWhatTheObjectTookFromALargeStatic() throws Exception {
+        Log log = log();
+        Box other = Weft.get(Box.class, key + "2");
+        assertOutlivesAHaltAfter(
+                () -> {
+                    log.fromACrowd();
+                    return other.call(() -> Crowd.ALL.find("7").add("line"));
                 },
                 "[line] 0");
     }

@@ -1,13 +1,9 @@
 package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
-import dev.weft.Weft;
 import dev.weft.tests.differential.Run;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.text.SimpleDateFormat;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
@@ -62,19 +58,28 @@ import java.util.stream.Stream;
 public final class Freight {
     private Freight() {}
 
-    enum Mode { ROAD, RAIL, SEA }
+    enum Mode {
+        ROAD,
+        RAIL,
+        SEA
+    }
 
     record Leg(String from, String to, Mode mode, BigDecimal price) {}
 
     sealed interface Event {
         record Booked(String id, List<Leg> legs) implements Event {}
+
         record Delayed(String id, Duration by) implements Event {}
-        enum Closed implements Event { FOR_THE_DAY }
+
+        enum Closed implements Event {
+            FOR_THE_DAY
+        }
     }
 
     private static List<Leg> legs(int round) {
         return IntStream.range(0, 6)
-                .mapToObj(i -> new Leg("p" + i % 2, "p" + (i + round) % 4, Mode.values()[i % 3], BigDecimal.valueOf(i + round, 1)))
+                .mapToObj(i -> new Leg(
+                        "p" + i % 2, "p" + (i + round) % 4, Mode.values()[i % 3], BigDecimal.valueOf(i + round, 1)))
                 .toList();
     }
 
@@ -89,17 +94,26 @@ public final class Freight {
             events.addLast(event);
             String before = groups + " " + dearest + " " + busiest;
             if (event instanceof Event.Booked(String _, List<Leg> legs)) {
-                groups = legs.stream().collect(Collectors.groupingBy(Leg::mode, () -> new EnumMap<>(Mode.class),
-                        Collectors.partitioningBy(leg -> leg.price().signum() > 0)));
-                dearest = legs.stream().collect(Collectors.groupingBy(Leg::from, Collectors.maxBy(Comparator.comparing(Leg::price))));
-                busiest = legs.stream().collect(Collectors.groupingBy(Leg::to, TreeMap::new, Collectors.counting())).firstEntry();
+                groups = legs.stream()
+                        .collect(Collectors.groupingBy(
+                                Leg::mode,
+                                () -> new EnumMap<>(Mode.class),
+                                Collectors.partitioningBy(leg -> leg.price().signum() > 0)));
+                dearest = legs.stream()
+                        .collect(Collectors.groupingBy(Leg::from, Collectors.maxBy(Comparator.comparing(Leg::price))));
+                busiest = legs.stream()
+                        .collect(Collectors.groupingBy(Leg::to, TreeMap::new, Collectors.counting()))
+                        .firstEntry();
             }
-            return before + events.stream().map(each -> switch (each) {
-                case Event.Booked booked -> booked.id();
-                case Event.Delayed(String id, Duration by) when by.toHours() > 1 -> id + " late";
-                case Event.Delayed delayed -> delayed.id();
-                case Event.Closed.FOR_THE_DAY -> "closed";
-            }).toList();
+            return before
+                    + events.stream()
+                            .map(each -> switch (each) {
+                                case Event.Booked booked -> booked.id();
+                                case Event.Delayed(String id, Duration by) when by.toHours() > 1 -> id + " late";
+                                case Event.Delayed delayed -> delayed.id();
+                                case Event.Closed.FOR_THE_DAY -> "closed";
+                            })
+                            .toList();
         }
 
         synchronized List<List<Event>> windows() {
@@ -183,7 +197,8 @@ public final class Freight {
                                 })
                                 .whenComplete((bid, _) -> best.merge(id, bid, Math::min)))
                         .toList();
-                CompletableFuture.allOf(bids.toArray(CompletableFuture<?>[]::new)).join();
+                CompletableFuture.allOf(bids.toArray(CompletableFuture<?>[]::new))
+                        .join();
             }
             return best + " " + failures;
         }
@@ -191,7 +206,9 @@ public final class Freight {
         int total(int weight) throws Exception {
             try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
                 int total = 0;
-                for (Future<Integer> bid : pool.invokeAll(carriers.stream().<Callable<Integer>>map(carrier -> () -> carrier.quote(weight)).toList())) {
+                for (Future<Integer> bid : pool.invokeAll(carriers.stream()
+                        .<Callable<Integer>>map(carrier -> () -> carrier.quote(weight))
+                        .toList())) {
                     total += bid.get();
                 }
                 return total;
@@ -263,7 +280,10 @@ public final class Freight {
     public static Object aFluentBuilderInAGenericSuperclass(Run run) {
         Leg leg = legs(0).getFirst();
         LocalDate day = LocalDate.EPOCH.plusDays(run.round());
-        return run.get(Customer.class).with(draft -> draft.leg(leg)).with(draft -> draft.on(day)).book();
+        return run.get(Customer.class)
+                .with(draft -> draft.leg(leg))
+                .with(draft -> draft.on(day))
+                .book();
     }
 
     @Shared
@@ -376,7 +396,8 @@ public final class Freight {
     @Shared
     static class Parcel {
         private static final DateTimeFormatter DAY = DateTimeFormatter.ISO_LOCAL_DATE;
-        private static final Comparator<Leg> BY_PRICE = Comparator.comparing(Leg::price).thenComparing(Leg::to);
+        private static final Comparator<Leg> BY_PRICE =
+                Comparator.comparing(Leg::price).thenComparing(Leg::to);
         private static final Map<Mode, Integer> SPEEDS = Map.of(Mode.ROAD, 60, Mode.RAIL, 80, Mode.SEA, 20);
         private static final Predicate<Leg> DRY = leg -> leg.mode() != Mode.SEA;
 
@@ -425,7 +446,10 @@ public final class Freight {
             protected Integer compute() {
                 Map<String, Integer> next = roads.getOrDefault(from, Map.of());
                 List<Longest> tasks = next.keySet().stream().map(Longest::new).toList();
-                return invokeAll(tasks).stream().mapToInt(task -> next.get(task.from) + task.join()).max().orElse(0);
+                return invokeAll(tasks).stream()
+                        .mapToInt(task -> next.get(task.from) + task.join())
+                        .max()
+                        .orElse(0);
             }
         }
 
@@ -455,7 +479,8 @@ public final class Freight {
         synchronized void add(String item) {
             batch.add(item);
             if (timer == null) {
-                timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+                timer = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().factory());
                 var _ = timer.scheduleWithFixedDelay(this::flush, 5, 5, TimeUnit.MILLISECONDS);
             }
         }

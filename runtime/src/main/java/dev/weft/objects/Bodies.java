@@ -135,8 +135,19 @@ final class Bodies implements Application {
     }
 
     @Override
-    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields) {
-        return values.merge(body, base, before, fields);
+    public Object note(Object body, byte[] base) {
+        return values.note(body, base);
+    }
+
+    @Override
+    public long changedSince(Object body, Object note, long fields) {
+        return values.changedSince(body, note, fields);
+    }
+
+    @Override
+    public byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
+        byte[] state = values.merge(body, base, note, assigned, whole);
+        return state == null ? null : noted(body, state);
     }
 
     @Override

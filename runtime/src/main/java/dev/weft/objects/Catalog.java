@@ -4,10 +4,12 @@ import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.values.Roster;
 import dev.weft.values.Values;
 import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Function;
@@ -58,6 +60,21 @@ final class Catalog implements Values.References {
             throw new RefusedError("The shared class " + name + " is not among this process's classes. Give every node"
                     + " and client a jar that has it.");
         }
+    }
+
+    @Override
+    public void enrol(Object body, byte[] state, @Nullable Roster roster) {
+        Identity identity = Identity.of(body);
+        if (identity != null) {
+            identity.enrolled = state;
+            identity.roster = roster;
+        }
+    }
+
+    @Override
+    public @Nullable Roster roster(Object body, byte[] state) {
+        Identity identity = Identity.require(body);
+        return Arrays.equals(identity.enrolled, state) ? identity.roster : null;
     }
 
     @Override

@@ -79,6 +79,7 @@ final class Dispatch {
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
         Outsiders.checkpoint();
+        Outsiders.pausing();
         return result(target, operation, threads.call(target.ref, messages.request(operation, arguments)));
     }
 

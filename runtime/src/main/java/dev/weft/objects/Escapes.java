@@ -93,11 +93,19 @@ final class Escapes {
         Loose loose = identity.loose;
         // Even a look may show the caller what another thread has changed.
         if (loose != null && (touched || frame.glanced != 0)) {
-            for (Object part : loose.parts.toArray()) {
-                check(part, frame);
-            }
+            checkOwn(identity, frame);
             if (!touched && loose.holding.get() > 0 && hasChanged(identity)) {
                 frame.doubt();
+            }
+        }
+    }
+
+    /** Also comes before the frame pauses, so that other threads need not wonder whose changes they see. */
+    void checkOwn(Identity identity, Frame frame) {
+        Loose loose = identity.loose;
+        if (loose != null) {
+            for (Object part : loose.parts.toArray()) {
+                check(part, frame);
             }
         }
     }
@@ -171,7 +179,7 @@ final class Escapes {
 
     private boolean hasChanged(Identity identity) {
         try {
-            return identity.body != null && !Arrays.equals(values.save(body(identity)), identity.loosen().saved);
+            return identity.body != null && !Arrays.equals(values.peek(body(identity)), identity.loosen().saved);
         } catch (RefusedError | RuntimeException _) {
             return false; // it is being changed, by a thread that will come here in its turn
         }
@@ -250,7 +258,9 @@ final class Escapes {
         byte[] unconfirmed = part.unconfirmed.get();
         if (image != null && Arrays.equals(image, known)) {
             if (unconfirmed != null && owner != null && !own) {
-                space.calls.save(owner, 0);
+                if (!space.threads.isAtRest(owner.ref)) {
+                    space.calls.save(owner, 0);
+                }
                 part.unconfirmed.compareAndSet(unconfirmed, null);
             }
         } else if (part.rival != null) {
@@ -325,7 +335,7 @@ final class Escapes {
         } else if (!space.calls.save(identity, fields) && !identity.deleted) {
             Loose loose = identity.loosen();
             byte[] saved = loose.saved;
-            byte[] state = values.save(body(identity));
+            byte[] state = values.peek(body(identity));
             loose.saved = state;
             if (saved != null && !Arrays.equals(saved, state)) {
                 throw lost(identity.ref, route);

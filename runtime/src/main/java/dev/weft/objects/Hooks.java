@@ -397,6 +397,7 @@ public final class Hooks {
 
     /** Before a call that may block in the JDK. */
     public static void pausing() {
+        Outsiders.pausing();
         tell(PAUSING);
     }
 

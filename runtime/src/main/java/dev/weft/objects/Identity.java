@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
+import dev.weft.values.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,12 @@ public final class Identity {
     Frame cached;
 
     private int lookups;
+
+    /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
+    byte @Nullable [] enrolled;
+
+    @Nullable
+    Roster roster;
 
     /** Null while only frames can change the state. */
     volatile @Nullable Loose loose;

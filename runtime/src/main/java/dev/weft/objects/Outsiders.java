@@ -67,6 +67,15 @@ final class Outsiders {
         }
     }
 
+    /** Before the thread calls a shared object, or blocks. */
+    static void pausing() {
+        ObjectSpace space = any ? ObjectSpace.installed() : null;
+        Frame frame = space == null || !space.escapes.any() ? null : space.threads.frame();
+        if (space != null && frame != null && frame.hasBody() && frame.touched() != 0) {
+            space.escapes.checkOwn(Identity.require(frame.body()), frame);
+        }
+    }
+
     private static void save(ObjectSpace space, @Nullable Object via) {
         Outsiders own = OWN.get();
         if (own.saving || !space.threads.isOutside()) {

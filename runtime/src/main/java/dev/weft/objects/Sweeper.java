@@ -116,7 +116,7 @@ final class Sweeper {
 
     private byte @Nullable [] encode(Identity identity) {
         try {
-            return values.save(Escapes.body(identity));
+            return values.peek(Escapes.body(identity));
         } catch (RuntimeException | Error _) {
             return null; // it is being changed, or else the object's next release is refused
         }

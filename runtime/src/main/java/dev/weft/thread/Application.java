@@ -47,12 +47,23 @@ public interface Application {
         return fields;
     }
 
+    /** What the body holds now, for {@link #changedSince} and {@link #merge}. Its last saved state is {@code base}. */
+    default Object note(Object body, byte[] base) {
+        return save(body);
+    }
+
+    /** Those of the fields whose values are otherwise than they were noted. */
+    default long changedSince(Object body, Object note, long fields) {
+        return differing(body, (byte[]) note, fields);
+    }
+
     /**
-     * The state {@code base}, with what has happened to these fields since the state {@code before}. Null if that cannot
-     * be told from their earlier changes.
+     * The state {@code base}, with all that has happened since the note, if there is one; with the values that the
+     * {@code assigned} fields have now; and with all that the {@code whole} fields lead to as it is now. Null only if
+     * what has happened cannot be told from earlier changes.
      */
-    default byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields) {
-        return null;
+    default byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
+        return note == null ? saveFields(body, base, assigned | whole) : null;
     }
 
     /** Whether the body has unsaved data that may reflect its state, and that {@link #restore} would leave stale. */

@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 /** What a frame knows of its own changes, in fields where the monitor's holder has unreleased writes too. */
 final class Overlap {
     /** The whole state when the frame last had nothing unsaved, if that could be noted. */
-    byte @Nullable [] before;
+    @Nullable
+    Object before;
 
     private @Nullable Strand holder;
+    private byte @Nullable [] saved;
     private int mounts;
     private int activations;
 
@@ -20,18 +22,20 @@ final class Overlap {
     private int releases;
 
     /** Call while no other thread runs in the object. */
-    void note(Cell cell, byte @Nullable [] state) {
+    void note(Cell cell, @Nullable Object state) {
         Strand now = cell.holder;
         before = state;
+        saved = cell.state();
         // Only the runtime's own threads tell when they run.
         holder = now != null && (now.activeIn != cell || (now.mounts != 0 && !now.mounted)) ? now : null;
         mounts = now == null ? 0 : now.mounts;
         activations = cell.holderActivations;
     }
 
-    /** Whether the holder has stood still since {@link #before}, so that what has changed is not its doing. */
+    /** Whether the holder has stood still since {@link #before} and nobody has saved, so that all changes are new. */
     boolean isExact(Cell cell) {
         return before != null
+                && saved == cell.state()
                 && holder != null
                 && holder == cell.holder
                 && holder.mounts == mounts

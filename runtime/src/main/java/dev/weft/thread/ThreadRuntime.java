@@ -316,6 +316,15 @@ public final class ThreadRuntime implements Threads {
     }
 
     @Override
+    public boolean isAtRest(Ref ref) {
+        try (var _ = loop.lock()) {
+            Site site = current.get();
+            Cell cell = site == null ? null : site.cells.get(ref);
+            return cell != null && cell.users == 0; // an unsaved record counts as a use
+        }
+    }
+
+    @Override
     public void pin(int change) {
         Strand strand = strands.get();
         if (strand != null) {

@@ -68,6 +68,11 @@ public interface Threads {
         frame.alias(fields);
     }
 
+    /** Whether nobody is in the object here, and all that was written to it is saved. Does not wait. */
+    default boolean isAtRest(Ref ref) {
+        return false;
+    }
+
     /** Keeps the calling Java thread as this logical thread's own here between calls, while the count is above 0. */
     void pin(int change);
 

@@ -2,15 +2,16 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves what calls write without the object's monitor, and leaves out the holder's unreleased writes.
  *
- * <p>With no such writes, the whole state is saved. Otherwise the call's own fields go on top of the last saved state.
- * In a field that both have reached, the call's change is what differs from the state that it noted, provided that the
- * holder stood still meanwhile, and is merged element by element. A change that cannot be told apart so waits for the
- * holder's release. The wait has a limit, since the holder may be waiting for this very call.
+ * <p>With no such writes, the whole state is saved. Otherwise the call notes the state, and what has changed since then
+ * goes on top of the last saved state, provided that the holder has stood still. If it has run, or the changes cannot be
+ * merged, only fields that it has not reached are saved, and a change in the others waits for its release. The wait has
+ * a limit, since the holder may be waiting for this very call.
  *
  * <p>Invariant: when a frame notes the state, all that it has changed is saved, or is {@link Overlap#unsure}.
  */
@@ -35,7 +36,7 @@ final class UnlockedWrites {
         frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
         try {
             Snapshots.frozen(frame.strand, cell, () -> {
-                overlap.note(cell, encodeIfPossible(frame.body()));
+                overlap.note(cell, ifPossible(() -> site.app.note(frame.body(), Objects.requireNonNull(cell.state()))));
                 return overlap;
             });
         } finally {
@@ -106,7 +107,7 @@ final class UnlockedWrites {
         if (cell.saveBeforeHold && cell.body != null && maySave(strand, cell)) {
             saves.save(strand, cell, body -> {
                 cell.saveBeforeHold = false;
-                byte[] state = unreleased(strand, cell) == 0 ? encodeIfPossible(body) : null;
+                byte[] state = unreleased(strand, cell) == 0 ? ifPossible(() -> site.app.save(body)) : null;
                 return state != null ? state : Objects.requireNonNull(cell.state());
             });
         }
@@ -200,33 +201,36 @@ final class UnlockedWrites {
         if (others == 0) {
             frame.overlap = null;
             // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
-            return cell.stains == 0
-                    ? site.app.save(body)
-                    : site.app.saveFields(body, base, site.app.sharing(body, base, frame.touched()));
+            return cell.stains == 0 ? site.app.save(body) : saveFields(body, base, 0, frame.touched());
         }
         Overlap overlap = overlapOf(frame);
-        long contested = site.app.sharing(body, base, others);
-        long both = frame.marked() & contested & ~(frame.written | whole);
-        long undoubted = overlap.before == null ? 0 : both & ~overlap.unsure(cell);
-        long changed = undoubted == 0 ? 0 : site.app.differing(body, Objects.requireNonNull(overlap.before), undoubted);
-        byte[] merged = changed != 0 && overlap.isExact(cell)
-                ? site.app.merge(body, base, Objects.requireNonNull(overlap.before), changed)
-                : null;
-        long unsure = site.app.differing(body, base, (both & ~undoubted) | (merged == null ? changed : 0));
-        // Fields that share a part are saved together, or it would become two.
-        long free = (frame.marked() & ~contested) | whole;
-        long own = frame.written | (free == 0 ? 0 : site.app.sharing(body, base, free));
-        byte[] state = merged != null ? merged : base;
-        state = own == 0 ? state : site.app.saveFields(body, state, own);
+        boolean exact = overlap.isExact(cell) && overlap.unsure(cell) == 0;
+        byte[] state = exact ? site.app.merge(body, base, overlap.before, frame.written, 0) : null;
+        long unsure = 0;
+        if (state == null) {
+            long contested = site.app.sharing(body, base, others);
+            long both = frame.marked() & contested & ~(frame.written | whole);
+            long changed = overlap.before == null ? both : site.app.changedSince(body, overlap.before, both);
+            unsure = site.app.differing(body, base, changed | (both & overlap.unsure(cell)));
+            state = saveFields(body, base, frame.written, (frame.marked() & ~contested) | whole);
+        }
         overlap.setUnsure(cell, unsure, frame.changed());
         overlap.before = null;
         frame.alias(unsure);
         return state;
     }
 
-    private byte @Nullable [] encodeIfPossible(Object body) {
+    /** Fields that share a part are saved together, or it might become two. */
+    private byte[] saveFields(Object body, byte[] base, long assigned, long whole) {
+        return (assigned | whole) == 0
+                ? base
+                : Objects.requireNonNull(site.app.merge(
+                        body, base, null, assigned, whole == 0 ? 0 : site.app.sharing(body, base, whole)));
+    }
+
+    private static <T> @Nullable T ifPossible(Supplier<T> encoding) {
         try {
-            return site.app.save(body);
+            return encoding.get();
         } catch (RefusedError | RuntimeException e) {
             return null; // whoever wrote that may put it right, or else is refused
         }

@@ -46,7 +46,8 @@ class CollectionKind extends Kind {
         return value;
     }
 
-    private int offset() {
+    /** How many parts come before the elements. */
+    int offset() {
         return first == null ? 0 : 1;
     }
 

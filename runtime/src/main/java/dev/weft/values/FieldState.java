@@ -115,23 +115,6 @@ final class FieldState {
                 : List.of();
     }
 
-    /** A body with the saved state and what has happened to these fields since {@code earlier}, or null if unclear. */
-    @Nullable
-    Object replay(FieldState earlier, long fields) {
-        Set<Object> others = identitySet();
-        all.stream().filter(field -> !field.isIn(fields)).forEach(field -> others.addAll(partsOf(field)));
-        Merge merge = new Merge(kinds, others);
-        for (BodyField field : all) {
-            Slot slot = field.slot;
-            if (field.isIn(fields)
-                    && !merge.variable(
-                            slot.get(saved), slot.get(earlier.saved), slot.get(body), () -> slot.copy(body, saved))) {
-                return null;
-            }
-        }
-        return merge.isConsistent() ? saved : null;
-    }
-
     /** See {@link Values#restore}. */
     long restore(long keep) {
         for (int i = 0; i < savedObjects.size(); i++) {
@@ -161,7 +144,11 @@ final class FieldState {
         }
 
         Object restored = kind.scratch();
-        new GraphReader(kinds, new In(state)).readScratch(restored, body, pairs.reuse);
+        GraphReader reader = new GraphReader(kinds, new In(state));
+        reader.readScratch(restored, body, pairs.reuse);
+        // A kept field that has changed holds objects that the reader has not met.
+        kinds.references.enrol(
+                body, state, changed.keySet().stream().anyMatch(field -> field.isIn(keep)) ? null : reader);
         long replaced = 0;
         for (BodyField field : all) {
             Slot slot = field.slot;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one graph. Used once, by one thread. What it allocates is in proportion to the bytes that it was given, but for
  * a fixed allowance for empty tables.
  */
-final class GraphReader {
+final class GraphReader implements Roster {
     private static final int SETTLE_ROUNDS = 8;
     private static final int SPARE_TABLE_PLACES = 1 << 22;
 
@@ -91,7 +91,8 @@ final class GraphReader {
     }
 
     /** The objects with identity that were read, by number. */
-    List<Object> objects() {
+    @Override
+    public List<Object> objects() {
         return objects;
     }
 

@@ -4,6 +4,7 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Writes one graph, depth first. Used once, by one thread. Calls the application only to list the keys of a library's
  * hash table, to compare a state's mutable keys, and for a stack trace.
  */
-final class GraphWriter {
+final class GraphWriter implements Roster {
     /** The most places that a graph's ArrayBlockingQueues may have: empty ones take memory, but no bytes. */
     static final int MAX_QUEUE_PLACES = 1 << 22;
 
@@ -26,6 +27,10 @@ final class GraphWriter {
     /** Records what is written. */
     @Nullable
     Tape tape;
+
+    /** What to write for these objects in place of what they hold. */
+    @Nullable
+    IdentityHashMap<Object, Shape> shapes;
 
     private final int limit;
     private final long end;
@@ -127,7 +132,8 @@ final class GraphWriter {
     }
 
     /** The objects with identity that were met, in order. */
-    List<Object> objects() {
+    @Override
+    public List<Object> objects() {
         return objects.items();
     }
 
@@ -254,7 +260,11 @@ final class GraphWriter {
     @Nullable
     Object[] writeHead(Object value, Kind kind) {
         int headAt = out.u8(0).size();
-        @Nullable Object[] parts = kind.write(value, this);
+        Shape given = shapes == null ? null : shapes.get(value);
+        if (given != null) {
+            out.raw(given.head(), 0, given.head().length);
+        }
+        @Nullable Object[] parts = given != null ? given.parts() : kind.write(value, this);
         setHeadLength(headAt);
         if (kind.hasIdentity) {
             out.varint(parts.length);

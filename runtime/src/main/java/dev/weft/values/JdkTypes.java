@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.Vector;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +124,5 @@ public final class JdkTypes {
                 || Hashtable.class.isAssignableFrom(type)
                 || type == StringBuffer.class
                 || type == Random.class;
-    }
-
-    /** Whether the value is an atomic with one number or flag, to which the last write stands as to a field. */
-    static boolean isVariable(@Nullable Object value) {
-        return value instanceof AtomicBoolean
-                || (value instanceof Number && value.getClass().getPackageName().equals("java.util.concurrent.atomic"));
     }
 }

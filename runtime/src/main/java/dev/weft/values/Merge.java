@@ -1,245 +1,237 @@
 package dev.weft.values;
 
-import java.lang.reflect.Array;
+import dev.weft.model.Ref;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats on a saved value what has happened to it between two later times, element by element and field by field. It gives
- * up wherever the three could be aligned in more than one way.
+ * Repeats on one object's saved {@link Shape} what has happened to it between two later times: field by field, element
+ * by element, or key by key. Where both have changed one place, the later value stands. It gives up if the three could
+ * be lined up in more than one way.
  */
-@SuppressWarnings("unchecked")
 final class Merge {
-    private static final int MOST_DEPTH = 32;
-
     private final Kinds kinds;
 
-    /** Objects that other fields lead to. They are changed in place, so that they stay shared. */
-    private final Set<Object> shared;
-
-    /** The live objects that have been entered, with their earlier selves. */
-    private final IdentityHashMap<Object, Object> entered = new IdentityHashMap<>();
-
-    /** The live elements that went into the saved value, and those that did not. */
-    private final List<@Nullable Object> taken = new ArrayList<>();
-
-    private final List<@Nullable Object> left = new ArrayList<>();
-    private int depth;
-
-    Merge(Kinds kinds, Set<Object> shared) {
+    Merge(Kinds kinds) {
         this.kinds = kinds;
-        this.shared = shared;
     }
 
-    /** Whether no part is in the result twice, once as a saved copy and once as itself. */
-    boolean isConsistent() {
-        Set<Object> copied = Collections.newSetFromMap(new IdentityHashMap<>());
-        copied.addAll(Image.of(kinds, left.toArray()).objects());
-        return Image.of(kinds, taken.toArray()).objects().stream()
-                .noneMatch(part -> !kinds.of(part.getClass()).is(Kind.IMMUTABLE)
-                        && (copied.contains(part) || shared.contains(part) || entered.containsKey(part)));
+    /** Null if it gives up. */
+    @Nullable
+    Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now) {
+        byte[] head = head(value, kind, saved.head(), before.head(), now.head());
+        @Nullable
+        Object[] parts = same(before.parts(), now.parts())
+                ? saved.parts()
+                : same(saved.parts(), before.parts())
+                        ? now.parts()
+                        : parts(
+                                value,
+                                kind,
+                                Arrays.asList(saved.parts()),
+                                Arrays.asList(before.parts()),
+                                Arrays.asList(now.parts()));
+        return head == null || parts == null ? null : new Shape(head, parts);
     }
 
-    /** Changes {@code saved} in place. It is of no use afterwards if this returns false. */
-    private boolean apply(@Nullable Object saved, @Nullable Object before, @Nullable Object now) {
-        if (saved == null
-                || before == null
-                || now == null
-                || saved.getClass() != now.getClass()
-                || before.getClass() != now.getClass()
-                || depth == MOST_DEPTH) {
-            return false;
+    boolean isSame(Shape one, Shape other) {
+        return Arrays.equals(one.head(), other.head()) && same(one.parts(), other.parts());
+    }
+
+    private static byte @Nullable [] head(Object value, Kind kind, byte[] saved, byte[] before, byte[] now) {
+        if (Arrays.equals(before, now)) {
+            return saved;
         }
-        Object known = entered.putIfAbsent(now, before);
-        if (known != null) {
-            return known == before;
+        // A collection's head is only its table's size, and an adder is one variable.
+        if (Arrays.equals(saved, before)
+                || kind instanceof CollectionKind
+                || (value instanceof Number && !(kind instanceof ObjectKind))) {
+            return now;
         }
-        depth++;
-        boolean merged = contents(saved, before, now);
-        depth--;
+        if (saved.length != now.length || before.length != now.length) {
+            return null;
+        }
+        byte[] merged = saved.clone();
+        int at = 0;
+        for (int width : widths(value, kind, now.length)) {
+            if (!Arrays.equals(before, at, at + width, now, at, at + width)) {
+                System.arraycopy(now, at, merged, at, width);
+            }
+            at += width;
+        }
+        return Arrays.equals(before, at, now.length, now, at, now.length) ? merged : null;
+    }
+
+    private static int[] widths(Object value, Kind kind, int length) {
+        if (kind instanceof ObjectKind object) {
+            return object.slots.values().stream()
+                    .mapToInt(slot -> slot.primitive.width)
+                    .toArray();
+        }
+        int width = value.getClass().isArray() ? Primitive.of(value.getClass().getComponentType()).width : 0;
+        return IntStream.generate(() -> width)
+                .limit(width == 0 ? 0 : length / width)
+                .toArray();
+    }
+
+    private @Nullable Object @Nullable [] parts(
+            Object value,
+            Kind kind,
+            List<@Nullable Object> saved,
+            List<@Nullable Object> before,
+            List<@Nullable Object> now) {
+        int own = kind instanceof ObjectKind object ? object.references.length : 0;
+        Kind inner = kind instanceof ObjectKind object && object.base != null ? object.base.kind : kind;
+        if (!(inner instanceof CollectionKind collection)) {
+            return saved.size() == now.size() && before.size() == now.size()
+                    ? places(saved, before, now).toArray()
+                    : null;
+        }
+        int fixed = own + collection.offset();
+        List<@Nullable Object> merged = places(saved.subList(0, fixed), before, now);
+        List<@Nullable Object> old = saved.subList(fixed, saved.size());
+        List<@Nullable Object> earlier = before.subList(fixed, before.size());
+        List<@Nullable Object> later = now.subList(fixed, now.size());
+        List<@Nullable Object> rest = value instanceof Map || value instanceof Set
+                ? keyed(old, earlier, later, value instanceof Map ? 2 : 1, value instanceof IdentityHashMap)
+                : row(old, earlier, later, value instanceof List);
+        if (rest == null) {
+            return null;
+        }
+        merged.addAll(rest);
+        return merged.toArray();
+    }
+
+    private List<@Nullable Object> places(
+            List<@Nullable Object> saved, List<@Nullable Object> before, List<@Nullable Object> now) {
+        List<@Nullable Object> merged = new ArrayList<>(saved);
+        for (int i = 0; i < Math.min(saved.size(), now.size()); i++) {
+            if (!same(before.get(i), now.get(i))) {
+                merged.set(i, now.get(i));
+            }
+        }
         return merged;
     }
 
-    private boolean contents(Object saved, Object before, Object now) {
-        if (now.getClass().isArray()) {
-            return arrays(saved, before, now);
-        }
-        if (now instanceof AtomicReference<?> atomic) {
-            var to = (AtomicReference<@Nullable Object>) saved;
-            Object value = atomic.get();
-            return variable(to.get(), ((AtomicReference<?>) before).get(), value, () -> to.set(value));
-        }
-        if (kinds.of(now.getClass()) instanceof ObjectKind kind) {
-            return kind.base == null && objects(kind, saved, before, now);
-        }
-        return kinds.of(now.getClass()) instanceof CollectionKind
-                && switch (now) {
-                    case Map<?, ?> map -> maps((Map<Object, @Nullable Object>) saved, (Map<?, ?>) before, map);
-                    case Set<?> set -> sets((Set<Object>) saved, (Set<?>) before, set);
-                    case Collection<?> row ->
-                        rows((Collection<@Nullable Object>) saved, ((Collection<?>) before).toArray(), row.toArray());
-                    default -> false;
-                };
+    private List<@Nullable Object> keyed(
+            List<@Nullable Object> saved,
+            List<@Nullable Object> before,
+            List<@Nullable Object> now,
+            int stride,
+            boolean byIdentity) {
+        var merged = entries(saved, stride, byIdentity);
+        var earlier = entries(before, stride, byIdentity);
+        entries(now, stride, byIdentity).forEach((key, entry) -> {
+            List<@Nullable Object> was = earlier.remove(key);
+            if (was == null || !same(was.toArray(), entry.toArray())) {
+                merged.put(key, entry);
+            }
+        });
+        merged.keySet().removeAll(earlier.keySet());
+        List<@Nullable Object> parts = new ArrayList<>();
+        merged.values().forEach(parts::addAll);
+        return parts;
     }
 
-    private boolean objects(ObjectKind kind, Object saved, Object before, Object now) {
-        for (Slot slot : kind.slots.values()) {
-            Object value = slot.get(now);
-            Object earlier = slot.get(before);
-            // A record is replaced, never changed.
-            if ((now instanceof Record || now.getClass().isHidden())
-                    ? !isKept(earlier, value) && !apply(slot.get(saved), earlier, value)
-                    : !variable(slot.get(saved), earlier, value, () -> slot.set(saved, value))) {
-                return false;
+    /** A shared object's own {@code equals} is a call, so it goes by its name. */
+    private Map<@Nullable Object, List<@Nullable Object>> entries(
+            List<@Nullable Object> parts, int stride, boolean byIdentity) {
+        Map<@Nullable Object, List<@Nullable Object>> entries = new LinkedHashMap<>();
+        for (int i = 0; i < parts.size(); i += stride) {
+            Object key = parts.get(i);
+            Ref ref = key == null ? null : kinds.references.refOf(key);
+            entries.put(ref != null ? ref : byIdentity ? new Itself(key) : key, parts.subList(i, i + stride));
+        }
+        return entries;
+    }
+
+    private record Itself(@Nullable Object value) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Itself itself && itself.value == value;
+        }
+
+        @Override
+        public int hashCode() {
+            return System.identityHashCode(value);
+        }
+    }
+
+    /** Elements were set in their places, or else some were removed and others added at the end. */
+    private @Nullable List<@Nullable Object> row(
+            List<@Nullable Object> saved, List<@Nullable Object> before, List<@Nullable Object> now, boolean isList) {
+        int[] set = isList && before.size() == now.size()
+                ? IntStream.range(0, now.size())
+                        .filter(i -> !same(before.get(i), now.get(i)))
+                        .toArray()
+                : new int[0];
+        boolean inPlace = set.length > 0
+                && Arrays.stream(set)
+                        .allMatch(i -> i < saved.size()
+                                && (same(saved.get(i), before.get(i))
+                                        || (set.length == 1 && saved.size() == now.size())));
+        List<@Nullable Object> shifted = inPlace && set.length == 1 ? null : shifted(saved, before, now);
+        return shifted == null && inPlace ? places(saved, before, now) : shifted;
+    }
+
+    private @Nullable List<@Nullable Object> shifted(
+            List<@Nullable Object> saved, List<@Nullable Object> before, List<@Nullable Object> now) {
+        List<Integer> removed = new ArrayList<>();
+        int kept = 0;
+        for (int i = 0; i < before.size(); i++) {
+            if (kept < now.size() && same(before.get(i), now.get(kept))) {
+                kept++;
+            } else {
+                removed.add(i);
             }
         }
-        return true;
-    }
-
-    private boolean arrays(Object saved, Object before, Object now) {
-        int length = Array.getLength(now);
-        boolean merged = Array.getLength(saved) == length && Array.getLength(before) == length;
-        for (int i = 0; merged && i < length; i++) {
-            int index = i;
-            Object element = Array.get(now, i);
-            merged =
-                    element(Array.get(saved, i), Array.get(before, i), element, () -> Array.set(saved, index, element));
+        List<@Nullable Object> added = now.subList(kept, now.size());
+        List<@Nullable Object> merged = new ArrayList<>(saved);
+        for (int i : removed.reversed()) {
+            Object gone = before.get(i);
+            if (added.stream().anyMatch(element -> same(element, gone))) {
+                return null; // it has moved
+            }
+            int at = i < merged.size() && same(merged.get(i), gone)
+                    ? i
+                    : IntStream.range(0, merged.size())
+                            .filter(j -> same(merged.get(j), gone))
+                            .findFirst()
+                            .orElse(-1);
+            if (at >= 0) {
+                merged.remove(at);
+            }
         }
+        merged.addAll(added);
         return merged;
     }
 
-    private boolean maps(Map<Object, @Nullable Object> saved, Map<?, ?> before, Map<?, ?> now) {
-        if (!arePlain(now.keySet()) || !arePlain(before.keySet())) {
-            return false;
-        }
-        before.keySet().stream().filter(key -> !now.containsKey(key)).forEach(saved::remove);
-        for (Map.Entry<?, ?> entry : now.entrySet()) {
-            Object key = entry.getKey();
-            Object value = entry.getValue();
-            if (!before.containsKey(key)) {
-                taken.add(value);
-                saved.put(key, value);
-            } else if (!variable(saved.get(key), before.get(key), value, () -> saved.put(key, value))) {
-                return false;
-            }
-        }
-        return true;
+    private boolean same(@Nullable Object[] some, @Nullable Object[] others) {
+        return some.length == others.length && IntStream.range(0, some.length).allMatch(i -> same(some[i], others[i]));
     }
 
-    private boolean sets(Set<Object> saved, Set<?> before, Set<?> now) {
-        if (!arePlain(now) || !arePlain(before)) {
-            return false;
-        }
-        before.stream().filter(key -> !now.contains(key)).forEach(saved::remove);
-        now.stream().filter(key -> !before.contains(key)).forEach(saved::add);
-        return true;
-    }
-
-    /** Removals from the front, changes to elements that have stayed in place, and additions at the end. */
-    private boolean rows(Collection<@Nullable Object> saved, @Nullable Object[] before, @Nullable Object[] now) {
-        @Nullable Object[] old = saved.toArray();
-        int gone = before.length - now.length;
-        if (gone > 0) {
-            if (gone > old.length
-                    || !same(Arrays.copyOfRange(before, gone, before.length), now)
-                    || !same(Arrays.copyOf(before, gone), Arrays.copyOf(old, gone))) {
-                return false;
-            }
-            saved.clear();
-            saved.addAll(Arrays.asList(old).subList(gone, old.length));
-            return true;
-        }
-        for (int i = 0; i < before.length; i++) {
-            int index = i;
-            if (!isKept(before[i], now[i])
-                    && !(i < old.length
-                            && same(old[i], before[i])
-                            && saved instanceof List<@Nullable Object> list
-                            && element(old[i], before[i], now[i], () -> list.set(index, now[index])))) {
-                return false;
-            }
-        }
-        List<@Nullable Object> added = Arrays.asList(now).subList(before.length, now.length);
-        taken.addAll(added);
-        return added.stream().allMatch(saved instanceof Queue<@Nullable Object> queue ? queue::offer : saved::add);
-    }
-
-    /** A place that has a name or a key, so that the three values in it stand for one another. */
-    boolean variable(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
-        return element(saved, before, now, take) || apply(saved, before, now);
-    }
-
-    /** Where both sides have changed an element, the later value stands, unless it has parts that can change. */
-    private boolean element(@Nullable Object saved, @Nullable Object before, @Nullable Object now, Runnable take) {
-        if (isKept(before, now)) {
-            return true;
-        }
-        boolean same = same(saved, before);
-        if (same && (leadsToShared(saved) || leadsToShared(now))) {
-            return apply(saved, before, now);
-        }
-        if (same || isFrozen(now) || JdkTypes.isVariable(now)) {
-            taken.add(now);
-            take.run();
-            return true;
-        }
-        return false;
-    }
-
-    private boolean leadsToShared(@Nullable Object value) {
-        return !shared.isEmpty()
-                && !hasNoIdentity(value)
-                && Image.of(kinds, value).objects().stream().anyMatch(shared::contains);
-    }
-
-    private boolean isKept(@Nullable Object before, @Nullable Object now) {
-        boolean kept = same(before, now);
-        if (kept && !hasNoIdentity(now)) {
-            left.add(now);
-        }
-        return kept;
-    }
-
-    private boolean isFrozen(@Nullable Object value) {
-        return hasNoIdentity(value)
-                || Image.of(kinds, value).objects().stream()
-                        .allMatch(part -> part instanceof Record
-                                || kinds.of(part.getClass()).is(Kind.IMMUTABLE));
-    }
-
+    /** Objects are themselves, and plain values are as good as their equals. */
     private boolean same(@Nullable Object one, @Nullable Object other) {
-        return (hasNoIdentity(one) && hasNoIdentity(other))
-                ? Objects.equals(one, other)
-                : Image.of(kinds, one).matches(Image.of(kinds, other));
-    }
-
-    private boolean arePlain(Collection<?> keys) {
-        return keys.stream().allMatch(this::isPlain);
-    }
-
-    /** Whether a copy equals it, now and later. */
-    private boolean isPlain(@Nullable Object value) {
-        return value == null
-                || hasNoIdentity(value)
-                || Image.of(kinds, value).objects().stream().allMatch(part -> part instanceof Record);
-    }
-
-    private boolean hasNoIdentity(@Nullable Object value) {
-        return value == null
-                || value instanceof String
-                || value instanceof Integer
-                || value instanceof Long
-                || value instanceof Boolean
-                || !kinds.of(value.getClass()).hasIdentity;
+        if (one == other || one == null || other == null || one.getClass() != other.getClass()) {
+            return one == other;
+        }
+        Ref ref = kinds.references.refOf(one);
+        if (ref != null) {
+            return ref.equals(kinds.references.refOf(other));
+        }
+        boolean plain = one instanceof String
+                || one instanceof Integer
+                || one instanceof Long
+                || one instanceof Boolean
+                || !kinds.of(one.getClass()).hasIdentity;
+        return plain && Objects.equals(one, other);
     }
 }

@@ -131,6 +131,10 @@ final class ObjectKind extends Kind {
         return some == null ? this : some.kindOf(value, this);
     }
 
+    boolean hasCarried() {
+        return carried != null;
+    }
+
     synchronized CarriedFields carried() {
         CarriedFields some = carried;
         if (some == null) {

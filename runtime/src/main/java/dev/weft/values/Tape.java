@@ -3,10 +3,12 @@ package dev.weft.values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The values that a {@link GraphWriter} has written, in order, and where their bytes start; see {@link Revision}. */
-final class Tape {
+final class Tape implements Roster {
     @Nullable
     Object[] values;
 
@@ -68,6 +70,14 @@ final class Tape {
         for (int i = from; i < to; i++) {
             offsets[size++] = other.offsets[i] + shift;
         }
+    }
+
+    @Override
+    public List<Object> objects() {
+        return IntStream.range(0, size)
+                .filter(at -> kinds[at] != null)
+                .mapToObj(at -> Objects.requireNonNull(values[at]))
+                .toList();
     }
 
     /** The place after this value and all its parts. */

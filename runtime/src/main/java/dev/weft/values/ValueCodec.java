@@ -68,13 +68,28 @@ public final class ValueCodec implements Values {
 
     @Override
     public byte[] save(Object body) {
-        ObjectKind kind = kinds.ofBody(body.getClass());
-        Drafts.Entry entry = kind.hasBeenLarge ? drafts.take(body) : null;
-        byte[] revised = entry == null ? null : revise(entry);
-        return revised != null ? revised : write(body, kind, entry);
+        return encode(body, true);
     }
 
-    private byte @Nullable [] revise(Drafts.Entry entry) {
+    @Override
+    public byte[] peek(Object body) {
+        return encode(body, false);
+    }
+
+    private byte[] encode(Object body, boolean enrols) {
+        ObjectKind kind = kinds.ofBody(body.getClass());
+        Drafts.Entry entry = kind.hasBeenLarge ? drafts.take(body) : null;
+        Revision.Draft revised = entry == null ? null : revise(entry);
+        if (revised == null) {
+            return write(body, kind, entry, enrols);
+        }
+        if (enrols) {
+            kinds.references.enrol(body, revised.state(), revised.tape());
+        }
+        return revised.state();
+    }
+
+    private Revision.@Nullable Draft revise(Drafts.Entry entry) {
         Revision.Draft old = entry.draft;
         // Its writer holds on to all that has ever been in the state.
         if (old == null || old.writer().numbered() > 2 * old.tape().size) {
@@ -93,10 +108,10 @@ public final class ValueCodec implements Values {
         }
         entry.succeeded();
         drafts.put(entry);
-        return draft.state();
+        return draft;
     }
 
-    private byte[] write(Object body, ObjectKind kind, Drafts.@Nullable Entry entry) {
+    private byte[] write(Object body, ObjectKind kind, Drafts.@Nullable Entry entry, boolean enrols) {
         for (int attempt = 1; ; attempt++) {
             Out out = scratch.take();
             GraphWriter writer = new GraphWriter(kinds, out, MAX_STATE_BYTES, new Object[] {body});
@@ -111,6 +126,9 @@ public final class ValueCodec implements Values {
                         .refusal("cannot save " + body.getClass().getName());
             }
             byte[] state = scratch.finish(out);
+            if (enrols) {
+                kinds.references.enrol(body, state, writer);
+            }
             if (state.length >= LEAST_DRAFT_BYTES && entry != null) {
                 remember(entry, state, writer);
             } else if (state.length >= LEAST_DRAFT_BYTES) {
@@ -134,7 +152,9 @@ public final class ValueCodec implements Values {
 
     @Override
     public void load(Object body, byte[] state) {
-        new GraphReader(kinds, new In(state)).readBody(body);
+        GraphReader reader = new GraphReader(kinds, new In(state));
+        reader.readBody(body);
+        kinds.references.enrol(body, state, reader);
     }
 
     @Override
@@ -143,10 +163,41 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields) {
-        List<BodyField> all = bodyFields.get(body.getClass());
-        Object merged = new FieldState(kinds, all, body, base).replay(new FieldState(kinds, all, body, before), fields);
-        return merged == null ? null : save(merged);
+    public Object note(Object body, byte[] base) {
+        try {
+            return new PartialSave(kinds, body).note(kinds.references.roster(body, base));
+        } catch (Unfit e) {
+            throw e.refusal("cannot save " + body.getClass().getName());
+        }
+    }
+
+    @Override
+    public long changedSince(Object body, Object note, long fields) {
+        return differing(body, ((PartialSave.Note) note).state(), fields);
+    }
+
+    @Override
+    public byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
+        Roster roster = kinds.references.roster(body, base);
+        PartialSave save = new PartialSave(kinds, body);
+        var before = (PartialSave.Note) note;
+        GraphWriter writer;
+        try {
+            if (before != null && (assigned | whole) == 0 && !save.hasChanged(before)) {
+                return base;
+            }
+            writer = roster == null || kinds.ofBody(body.getClass()).hasCarried()
+                    ? null
+                    : save.run(base, roster, before, bodyFields.get(body.getClass()), assigned, whole);
+        } catch (Unfit | ConcurrentModificationException e) {
+            writer = null;
+        }
+        if (writer == null) {
+            return note == null ? saveFields(body, base, assigned | whole) : null;
+        }
+        byte[] state = writer.out.toBytes();
+        kinds.references.enrol(body, state, writer);
+        return state;
     }
 
     @Override

@@ -18,16 +18,23 @@ public interface Values {
     @Nullable
     Object[] read(In in);
 
-    /** See {@link dev.weft.thread.Application} for these eight. */
+    /** The body's state, for a caller that will not save it. */
+    byte[] peek(Object body);
+
+    /** See {@link dev.weft.thread.Application} for these ten. */
     byte[] save(Object body);
 
     byte[] saveFields(Object body, byte[] base, long fields);
+
+    Object note(Object body, byte[] base);
+
+    long changedSince(Object body, Object note, long fields);
 
     long differing(Object body, byte[] state, long fields);
 
     long sharing(Object body, byte[] state, long fields);
 
-    byte @Nullable [] merge(Object body, byte[] base, byte[] before, long fields);
+    byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole);
 
     String fieldNames(Object body, long fields);
 
@@ -65,6 +72,14 @@ public interface Values {
 
         /** The bit of {@link dev.weft.thread.Frame#written} that stands for this field of a shared class. */
         int bit(java.lang.reflect.Field field);
+
+        /** Keeps with a live body which of its objects are which in that state. */
+        default void enrol(Object body, byte[] state, @Nullable Roster roster) {}
+
+        /** What was last enrolled, if that was for this state. */
+        default @Nullable Roster roster(Object body, byte[] state) {
+            return null;
+        }
 
         /** An empty IdentityHashMap, of a subclass if handles to one shared object need to be made one key. */
         default IdentityHashMap<Object, Object> identityMap() {

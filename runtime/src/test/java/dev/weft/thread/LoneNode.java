@@ -159,7 +159,15 @@ final class LoneNode implements AutoCloseable {
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "saveFields" ->
                 ((Long) arguments[2] & 1) == 0 ? arguments[1] : new byte[] {((Counter) arguments[0]).value};
-            case "merge" -> new byte[] {((Counter) arguments[0]).value};
+            case "note" -> ((Counter) arguments[0]).value;
+            case "changedSince" -> arguments[1].equals(((Counter) arguments[0]).value) ? 0L : (Long) arguments[2] & 1;
+            case "merge" -> {
+                byte value = ((Counter) arguments[0]).value;
+                boolean changed = arguments[2] != null && !arguments[2].equals(value);
+                yield changed || (((Long) arguments[3] | (Long) arguments[4]) & 1) != 0
+                        ? new byte[] {value}
+                        : arguments[1];
+            }
             case "sharing" -> arguments[2];
             case "differing" ->
                 ((Counter) arguments[0]).value == ((byte[]) arguments[1])[0] ? 0L : (Long) arguments[2] & 1;

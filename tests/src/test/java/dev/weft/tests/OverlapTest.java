@@ -93,6 +93,12 @@ class OverlapTest {
             alias.add("free");
         }
 
+        void pauseAndAdd(String gate) throws InterruptedException {
+            Gates.named(gate + " reached").countDown();
+            Gates.named(gate).await();
+            items.add("late");
+        }
+
         void addAndStay(String gate) throws InterruptedException {
             items.addFirst("first");
             Gates.named(gate + " reached").countDown();
@@ -239,6 +245,23 @@ class OverlapTest {
         writer.join();
         undo(holder, pause);
         assertThat(shelf.show()).isEqualTo("[0, 0][old, early, free]" + UNTOUCHED);
+    }
+
+    @Test
+    void oneThatAnotherCallMadeMeanwhileIsNotSavedTwice() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        LogicalThread<?> writer = start(() -> {
+            shelf.pauseAndAdd("twice");
+            return null;
+        });
+        shelf.await("twice");
+        shelf.change();
+        shelf.open("twice");
+        writer.join();
+        undo(holder, pause);
+        assertThat(shelf.show()).isEqualTo("[0, 1][old, free, late]{free=2, kept=1}[free]");
     }
 
     @Test

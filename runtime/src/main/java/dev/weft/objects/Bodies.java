@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Bodies implements Application {
     private static final ScopedValue<Birth> BIRTH = ScopedValue.newInstance();
 
+    /** Whether a call has ever run beside unreleased writes. Its own thread sets it, before it asks. */
+    static boolean anyNotes;
+
     private final ObjectSpace space;
     private final Catalog catalog;
     private final Values values;
@@ -136,7 +139,17 @@ final class Bodies implements Application {
 
     @Override
     public Object note(Object body, byte[] base) {
+        anyNotes = true;
         return values.note(body, base);
+    }
+
+    /** The calling thread is about to write to that key or field. */
+    void writing(Object target, @Nullable Object place) {
+        Frame frame = space.threads.frame();
+        Object note = frame == null ? null : frame.note();
+        if (note != null) {
+            values.wrote(note, target, place);
+        }
     }
 
     @Override

@@ -260,6 +260,14 @@ public final class Hooks {
         }
     }
 
+    /** Before a write to that key, or to the field of that name. No comparison finds one that repeats another thread's. */
+    public static void writing(@Nullable Object target, @Nullable Object place) {
+        ObjectSpace space = Bodies.anyNotes ? ObjectSpace.installed() : null;
+        if (space != null && target != null) {
+            space.bodies.writing(target, place);
+        }
+    }
+
     /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
     public static void publishing(@Nullable Object via) {
         if (Outsiders.any) {

@@ -19,7 +19,7 @@ public final class ObjectSpace implements AutoCloseable {
 
     final Escapes escapes;
     final Sweeper sweeper;
-    private final Bodies bodies;
+    final Bodies bodies;
     private final Backend backend;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */

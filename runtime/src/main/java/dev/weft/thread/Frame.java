@@ -82,6 +82,11 @@ public final class Frame {
         return ref;
     }
 
+    /** What {@link Application#note} gave for this frame, if that still counts. */
+    public @Nullable Object note() {
+        return overlap == null ? null : overlap.before;
+    }
+
     public boolean isVisiting() {
         return visiting;
     }

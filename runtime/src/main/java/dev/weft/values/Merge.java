@@ -24,9 +24,37 @@ final class Merge {
         this.kinds = kinds;
     }
 
-    /** Null if it gives up. */
+    /** Null if it gives up. {@code written} has the keys, or the names of fields, that count as changed in any case. */
     @Nullable
-    Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now) {
+    Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now, List<@Nullable Object> written) {
+        Shape merged = of(value, kind, saved, before, now);
+        if (merged == null || written.isEmpty()) {
+            return merged;
+        }
+        if (kind instanceof CollectionKind collection && (value instanceof Map || value instanceof Set)) {
+            return withKeys(value, collection.offset(), merged, now, written);
+        }
+        if (kind instanceof ObjectKind object && !(value instanceof Map || value instanceof Set)) {
+            for (Slot slot : object.slots.values()) {
+                merged = written.contains(slot.field.getName()) ? merged.with(object, slot, now) : merged;
+            }
+        }
+        return merged;
+    }
+
+    private Shape withKeys(Object value, int fixed, Shape merged, Shape now, List<@Nullable Object> written) {
+        int stride = value instanceof Map ? 2 : 1;
+        boolean byIdentity = value instanceof IdentityHashMap;
+        List<@Nullable Object> old = Arrays.asList(merged.parts());
+        var entries = entries(old.subList(fixed, old.size()), stride, byIdentity);
+        var later = entries(Arrays.asList(now.parts()).subList(fixed, now.parts().length), stride, byIdentity);
+        entries(written, 1, byIdentity).keySet().forEach(key -> entries.compute(key, (_, _) -> later.get(key)));
+        List<@Nullable Object> parts = new ArrayList<>(old.subList(0, fixed));
+        entries.values().forEach(parts::addAll);
+        return new Shape(merged.head(), parts.toArray());
+    }
+
+    private @Nullable Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now) {
         byte[] head = head(value, kind, saved.head(), before.head(), now.head());
         @Nullable
         Object[] parts = same(before.parts(), now.parts())

@@ -3,6 +3,7 @@ package dev.weft.values;
 import dev.weft.RefusedError;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,9 +18,30 @@ import org.jspecify.annotations.Nullable;
  * What is shared thus stays shared, by whatever path it was changed. An object that was never saved is written as it is.
  */
 final class PartialSave {
-    /** A body's state at one time, and the shapes of the objects that it had then or at its last save. */
+    /**
+     * A body's state at one time, unless it could not be written; the shapes of the objects that it had then or at its last
+     * save; and the keys or fields of each that the thread has since written to, if only with the value that they had.
+     */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Note(byte[] state, IdentityHashMap<Object, Shape> shapes) {}
+    record Note(
+            byte @Nullable [] state,
+            IdentityHashMap<Object, Shape> shapes,
+            IdentityHashMap<Object, List<@Nullable Object>> written) {
+        void wrote(Object target, @Nullable Object place) {
+            Shape shape = shapes.get(target);
+            if (shape == null) {
+                return;
+            }
+            written.computeIfAbsent(target, _ -> new ArrayList<>()).add(place);
+            if (target.getClass().getName().matches(WRAPPERS)) {
+                Arrays.stream(shape.parts())
+                        .filter(part -> part != target && (part instanceof Map || part instanceof Set))
+                        .forEach(part -> wrote(part, place));
+            }
+        }
+    }
+
+    private static final String WRAPPERS = "java\\.util\\..*\\$(Synchronized|Checked|SetFromMap|KeySetView).*";
 
     private final Kinds kinds;
     private final Object body;
@@ -37,19 +59,33 @@ final class PartialSave {
     }
 
     Note note(@Nullable Roster roster) {
-        GraphWriter writer = write(null);
+        byte[] state = null;
         shapes.put(body, shape(body, bodyKind));
-        for (List<Object> objects :
-                List.of(writer.objects(), roster == null ? List.<Object>of(body) : roster.objects())) {
-            objects.subList(1, objects.size()).forEach(value -> shapes.computeIfAbsent(value, this::shape));
+        try {
+            GraphWriter writer = write(null);
+            state = writer.out.toBytes();
+            addShapes(writer);
+        } catch (RefusedError e) {
+            if (roster == null) {
+                throw e;
+            }
         }
-        return new Note(writer.out.toBytes(), shapes);
+        if (roster != null) {
+            addShapes(roster);
+        }
+        return new Note(state, shapes, new IdentityHashMap<>(0));
+    }
+
+    private void addShapes(Roster roster) {
+        roster.objects().stream().skip(1).forEach(value -> shapes.computeIfAbsent(value, this::shape));
     }
 
     boolean hasChanged(Note before) {
         Merge merge = new Merge(kinds);
-        return before.shapes.entrySet().stream()
-                .anyMatch(noted -> !merge.isSame(noted.getValue(), shape(noted.getKey(), kindOf(noted.getKey()))));
+        return !before.written.isEmpty()
+                || before.shapes.entrySet().stream()
+                        .anyMatch(noted ->
+                                !merge.isSame(noted.getValue(), shape(noted.getKey(), kindOf(noted.getKey()))));
     }
 
     /** See {@link Values#merge}. Returns the writer that has the state, or null. */
@@ -62,14 +98,20 @@ final class PartialSave {
             Object value = saved.getKey();
             Kind kind = kindOf(value);
             Shape earlier = Objects.requireNonNull(before).shapes.get(value);
-            Shape merged =
-                    earlier == null ? null : merge.of(value, kind, saved.getValue(), earlier, shape(value, kind));
+            List<@Nullable Object> written = before.written.getOrDefault(value, List.of());
+            Shape merged = earlier == null
+                    ? null
+                    : merge.of(value, kind, saved.getValue(), earlier, shape(value, kind), written);
             if (merged == null) {
                 return null;
             }
             saved.setValue(merged);
         }
-        take(fields, assigned | whole);
+        Shape now = shape(body, bodyKind);
+        fields.stream()
+                .filter(field -> field.isIn(assigned | whole))
+                .forEach(field -> shapes.compute(
+                        body, (_, shape) -> Objects.requireNonNull(shape).with(bodyKind, field.slot, now)));
         for (BodyField field : fields) {
             if (field.isIn(whole) && field.slot.isReference()) {
                 Image.of(kinds, field.slot.get(body)).objects().forEach(shapes::remove);
@@ -91,24 +133,6 @@ final class PartialSave {
             Shape shape = i == 0 ? shape(copies.get(i), bodyKind) : shape(copies.get(i));
             Arrays.asList(shape.parts()).replaceAll(part -> originals.getOrDefault(part, part));
             shapes.put(i == 0 ? body : live.get(i), shape);
-        }
-    }
-
-    /** Gives the body these fields as it has them now. */
-    private void take(List<BodyField> fields, long chosen) {
-        Shape saved = Objects.requireNonNull(shapes.get(body));
-        Shape now = shape(body, bodyKind);
-        int at = 0;
-        int part = 0;
-        for (BodyField field : fields) {
-            int width = field.slot.primitive.width;
-            if (field.isIn(chosen) && field.slot.isReference()) {
-                saved.parts()[part] = now.parts()[part];
-            } else if (field.isIn(chosen)) {
-                System.arraycopy(now.head(), at, saved.head(), at, width);
-            }
-            at += width;
-            part += field.slot.isReference() ? 1 : 0;
         }
     }
 

@@ -14,4 +14,21 @@ record Shape(byte[] head, @Nullable Object[] parts) {
         writer.out.truncate(0);
         return new Shape(head, parts);
     }
+
+    /** This shape, with one field as the other has it. */
+    Shape with(ObjectKind kind, Slot field, Shape other) {
+        Shape result = new Shape(head.clone(), parts.clone());
+        int at = 0;
+        int part = 0;
+        for (Slot slot : kind.slots.values()) {
+            if (slot == field && slot.isReference()) {
+                result.parts[part] = other.parts[part];
+            } else if (slot == field) {
+                System.arraycopy(other.head, at, result.head, at, slot.primitive.width);
+            }
+            at += slot.primitive.width;
+            part += slot.isReference() ? 1 : 0;
+        }
+        return result;
+    }
 }

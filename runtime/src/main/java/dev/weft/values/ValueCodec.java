@@ -173,7 +173,14 @@ public final class ValueCodec implements Values {
 
     @Override
     public long changedSince(Object body, Object note, long fields) {
-        return differing(body, ((PartialSave.Note) note).state(), fields);
+        var before = (PartialSave.Note) note;
+        byte[] state = before.state();
+        return state == null || !before.written().isEmpty() ? fields : differing(body, state, fields);
+    }
+
+    @Override
+    public void wrote(Object note, Object target, @Nullable Object place) {
+        ((PartialSave.Note) note).wrote(target, place);
     }
 
     @Override

@@ -42,6 +42,9 @@ public interface Values {
 
     long restore(Object body, byte[] state, long keep);
 
+    /** Adds to the note a write to that key, or to the field of that name, which may have changed nothing. */
+    void wrote(Object note, Object target, @Nullable Object place);
+
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);
 

@@ -36,6 +36,12 @@ final class SignalSites {
             java/nio/channels/.*|java/nio/file/Files|java/net/(\\w*Socket|\\w*Connection|URL|http/(HttpClient|WebSocket))|\
             java/sql/(Connection|\\w*Statement)|com/sun/net/httpserver/HttpExchange|java/lang/(IO|ProcessBuilder)""");
 
+    private static final Pattern KEYED = Pattern.compile("java/util/[\\w/$]*(Map|Set|KeySetView)");
+    private static final Pattern ATOMIC =
+            Pattern.compile("java/util/concurrent/atomic/Atomic(Boolean|Integer|Long|Reference)");
+    private static final Set<String> OVERWRITES = Names.words("put add remove");
+    private static final Set<String> SETTERS = Names.words("set lazySet setRelease getAndSet");
+
     private static final Set<String> KEEPERS = Names.words("""
             add addAll addFirst addLast offer offerFirst offerLast push put putAll putFirst putLast putIfAbsent replace
             merge transfer tryTransfer set lazySet setRelease getAndSet compareAndSet exchange complete submit""");
@@ -90,6 +96,9 @@ final class SignalSites {
     private void call(int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
+        if (call.opcode() != Opcode.INVOKESTATIC && !MonitorSites.locksShareable(site.owner, site.method)) {
+            overwrite(owner, name, call.typeSymbol());
+        }
         if (name.equals(Names.CONSTRUCTOR)
                 || name.startsWith("is")
                 || (name.startsWith("get") && !name.startsWith("getAnd"))) {
@@ -109,6 +118,25 @@ final class SignalSites {
             site.hook("publishing");
         } else if (signals && call.opcode() != Opcode.INVOKESTATIC && !isOwn(index)) {
             signal(index, call.typeSymbol(), container && KEEPERS.contains(name));
+        }
+    }
+
+    /** A write that does not depend on what was there. */
+    private void overwrite(String owner, String name, MethodTypeDesc type) {
+        boolean keyed = KEYED.matcher(owner).matches()
+                && OVERWRITES.contains(name)
+                && type.parameterCount() == (name.equals("put") ? 2 : 1)
+                && !type.parameterType(0).isPrimitive();
+        if (keyed || (ATOMIC.matcher(owner).matches() && SETTERS.contains(name))) {
+            int[] slots = site.storeArguments(type);
+            site.code.dup();
+            if (keyed) {
+                site.code.aload(slots[0]);
+            } else {
+                site.code.loadConstant("value");
+            }
+            site.hook("writing");
+            site.loadArguments(type, slots);
         }
     }
 
@@ -139,6 +167,13 @@ final class SignalSites {
                 && mayBePart(index, 1)) {
             site.code.dup2();
             site.hook("storing");
+        }
+        if ((isVolatile || locks) && access.opcode() == Opcode.PUTFIELD) {
+            TypeKind kind = TypeKind.from(access.typeSymbol());
+            int value = site.newLocal(kind);
+            site.code.storeLocal(kind, value).dup().loadConstant(field.name());
+            site.hook("writing");
+            site.code.loadLocal(kind, value);
         }
         if (isVolatile) {
             site.code.aconst_null();

@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -416,5 +417,52 @@ class OverlapTest {
         assertThatThrownBy(lender::addThroughTheStatic)
                 .isInstanceOf(RefusedError.class)
                 .hasMessageContainingAll("Lent.list", "undone");
+    }
+
+    static final class Status {
+        volatile boolean cancelled;
+        int step;
+    }
+
+    @Shared
+    static class Order {
+        private final Status status = new Status();
+        private final AtomicBoolean paid = new AtomicBoolean();
+        private final Set<String> seen = ConcurrentHashMap.newKeySet();
+        private final Map<String, Integer> open = new ConcurrentHashMap<>(Map.of("a", 1));
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            cancel();
+            status.step++;
+            seen.add("held");
+            spoiler = new ThreadLocal<>();
+            pause.awaitCount(pause.add(1) + 1);
+        }
+
+        void cancel() {
+            status.cancelled = true;
+            paid.set(true);
+            seen.add("a");
+            open.remove("a");
+        }
+
+        synchronized String show() {
+            return status.cancelled + " " + status.step + " " + paid + seen + open + spoiler;
+        }
+    }
+
+    @Test
+    void thoseThatRepeatTheHoldersStay() throws Exception {
+        Order order = Weft.get(Order.class, "order");
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> {
+            order.hold(pause);
+            return null;
+        });
+        pause.awaitCount(1);
+        order.cancel();
+        undo(holder, pause);
+        assertThat(order.show()).isEqualTo("true 0 true[a]{}null");
     }
 }

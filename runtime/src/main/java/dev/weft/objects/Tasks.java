@@ -44,6 +44,9 @@ final class Tasks {
         final @Nullable Errand errand;
         final Reach reach = new Reach();
 
+        /** It has been told that its parts were replaced. Its handlers must be able to say so. */
+        boolean refused;
+
         /** The giver's parts when they were first asked for. */
         @Nullable
         Set<Object> parts;
@@ -206,7 +209,9 @@ final class Tasks {
         space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
         run.reach.forgetEntries();
         if (errand.holdsParts) {
-            if (errand.replacements != errand.giver.loosen().replacements.get()) {
+            if (!run.refused
+                    && errand.replacements != errand.giver.loosen().replacements.get()) {
+                run.refused = true;
                 throw new RefusedError("A task of " + errand.giver.ref + " may hold a part of its state that was"
                         + " replaced when another thread's writes were undone, so a change to it cannot be saved. Let the"
                         + " task call the object's methods, or keep the part in a final field.");

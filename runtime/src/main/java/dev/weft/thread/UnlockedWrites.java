@@ -126,6 +126,10 @@ final class UnlockedWrites {
         frame.takeBack();
         if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
             save(frame, 0);
+            if (frame.overlap != null && frame.hasTakenBack()) {
+                changedEarlier(frame, frame.marked()); // by its tasks, perhaps while it was paused
+                save(frame, 0);
+            }
             if (frame.overlap != null) {
                 resolve(frame, frame.overlap);
             }

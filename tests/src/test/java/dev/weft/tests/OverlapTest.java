@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
@@ -47,6 +48,7 @@ class OverlapTest {
         private final int[] counts = new int[2];
         private final List<Object> items = new ArrayList<>(List.of("old"));
         private final Map<String, Integer> stock = new TreeMap<>(Map.of("gone", 1, "kept", 1));
+        private final List<String> notes = new ArrayList<>();
         private final Set<String> tags = new TreeSet<>();
 
         /** With {@code spoil} the release is refused, which undoes the writes as a failure would. */
@@ -98,6 +100,18 @@ class OverlapTest {
             Gates.named(gate + " reached").countDown();
             Gates.named(gate).await();
             items.add("late");
+        }
+
+        void addByAHelper() throws InterruptedException {
+            List<String> alias = notes;
+            Thread.ofPlatform().start(() -> {
+                LockSupport.parkNanos(50_000_000);
+                alias.add("helped");
+            }).join();
+        }
+
+        String notes() {
+            return notes.toString();
         }
 
         void addAndStay(String gate) throws InterruptedException {
@@ -263,6 +277,15 @@ class OverlapTest {
         writer.join();
         undo(holder, pause);
         assertThat(shelf.show()).isEqualTo("[0, 1][old, free, late]{free=2, kept=1}[free]");
+    }
+
+    @Test
+    void oneByAThreadThatTheCallJoinedOutlivesTheNode() throws Exception {
+        Shelf shelf = fresh();
+        hold(shelf, away(shelf), false);
+        shelf.addByAHelper();
+        Faults.kill(shelf.node());
+        assertThat(retrying(shelf::notes)).isEqualTo("[helped]");
     }
 
     @Test

@@ -301,7 +301,7 @@ public final class LocalCluster implements AutoCloseable {
         if (process.role() == Role.NODE) {
             int nodes = roster.withRole(Role.NODE).size();
             options.addFirst(Server.heapOption(nodes));
-            options.addAll(0, Server.compilerOptions(nodes));
+            options.addAll(0, Server.crowdingOptions(nodes));
         }
         List<String> args = switch (process.role()) {
             case NODE ->

@@ -44,11 +44,12 @@ public final class Server {
 
     /**
      * Options for a member of a local cluster with that many nodes. With under a quarter of a core each, the processes
-     * would take many minutes over the optimising compiler, and miss their time limits meanwhile.
+     * would take many minutes over the optimising compiler, and miss their time limits meanwhile, as they would while a
+     * collection has most of their share.
      */
-    public static List<String> compilerOptions(int nodes) {
+    public static List<String> crowdingOptions(int nodes) {
         boolean crowded = nodes + OTHER_PROCESSES > 4 * Runtime.getRuntime().availableProcessors();
-        return crowded ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+        return crowded ? List.of("-XX:TieredStopAtLevel=1", "-Dweft.collectorNiceness=10") : List.of();
     }
 
     /** The arguments of {@code weft node}. */

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * Ranks a concurrent collector's threads below the process's others. Short of cores, they would take most of its share for
  * as long as a cycle lasts, and interrupts would be late. Threads that the collector starts later inherit the rank.
  *
- * <p>The compilers keep theirs: code that stays interpreted costs far more than they do.
+ * <p>The same threads work in pauses, which then last longer unless the kernel shares the cores by process. So it is done
+ * only on request. The compilers keep theirs: code that stays interpreted costs far more than they do.
  */
 public final class CollectorPriority {
     private static final List<String> THREAD_NAMES = List.of("Shenandoah", "G1 Main Marker", "G1 Conc");

@@ -49,7 +49,7 @@ record LocalCheck(Workload workload, int nodes, boolean root, Set<FaultKind> kin
                 LocalCluster cluster = LocalCluster.up(dir, spec, Lifetime.OWNED, LocalCheck::progress);
                 Watch watch = new Watch(cluster.config(), workload);
                 Clients clients = new Clients(dir, workload, (name, command) -> {
-                    command.command().addAll(1, Server.compilerOptions(nodes));
+                    command.command().addAll(1, Server.crowdingOptions(nodes));
                     lab.ifPresent(it -> it.fit(name, command));
                 })) {
             Nemesis nemesis = new Nemesis(

@@ -1,9 +1,9 @@
 package dev.weft.thread;
 
-import dev.weft.loop.Loop;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.link.Links;
+import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Overloaded;

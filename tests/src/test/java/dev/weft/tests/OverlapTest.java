@@ -1,7 +1,5 @@
 package dev.weft.tests;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +26,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -104,10 +104,12 @@ class OverlapTest {
 
         void addByAHelper() throws InterruptedException {
             List<String> alias = notes;
-            Thread.ofPlatform().start(() -> {
-                LockSupport.parkNanos(50_000_000);
-                alias.add("helped");
-            }).join();
+            Thread.ofPlatform()
+                    .start(() -> {
+                        LockSupport.parkNanos(50_000_000);
+                        alias.add("helped");
+                    })
+                    .join();
         }
 
         String notes() {

@@ -54,8 +54,13 @@ under a well-tuned G1, and Oracle's JDK is out. The G1 settings are at commit 37
 
 That price was larger than these pairs suggested. They compared overload, where G1 collapses, and not the highest rate held.
 On 8 nodes `plan` now holds 20,000 to 24,000, where 37fb7ee held 30,000. Inlining and the express lane were ruled out, so
-the collector is the likely cause, since it rewrites each stack as it parks, but that is not isolated. Not tried: G1 with
-the later admission and compiler settings, which may get through a kill too.
+the collector was the suspect. G1 with the later admission and compiler settings was tried again, and collapsed as before:
+offered 28,000 plans/s, it finished 19,000.
+
+The cause was narrower than the collector. A virtual thread that parks while it holds a JVM monitor is thawed on the slow
+path, which under Shenandoah rewrites its stack and then returns one frame at a time. The weaver had kept each
+`monitorenter` beside Weft's own lock. Without it, where the lock's type is known to be shared, 4 nodes went from 12,200 to
+15,300 plans/s (one pair, side by side).
 
 ## When to collect
 
@@ -64,6 +69,10 @@ the later admission and compiler settings, which may get through a kill too.
 - Shenandoah asks for large pages only in its initial heap, which `smaps` showed only after the figures above had
   been taken. Starting at the full size gained 5 to 17%, but an idle node went from 136 MB to 157-173, because each
   thread's first allocation buffer filled a page. With buffers of 128 KB it is 138 to 146.
+- A cycle's cost follows the parked threads, not the garbage, so the rest after a cycle went from 12 to 40 times its length.
+  Without a bound on growth meanwhile, a node at `peak` reached 2.9 GB resident.
+- Nodes under one load doubled their heaps at the same moment, and their cycles together made `peak`'s slowest plans.
+  Hence the random delay.
 
 ## A JDK race
 

@@ -80,6 +80,33 @@ express lane's side, and held no more for it.
 None was timed alone; each is below the noise of the machine. `Pacer` still has no clean measurement: on 4 cores, gaps and
 batches of up to 3 ms gave 3,980 plans/s against 3,600 with 1 ms, in one pair of runs.
 
+## Waking costs more than a hop
+
+On `hot` the hottest lock is held across about a dozen messages, each of which had to wake a sleeping loop. Three designs, on
+12 cores of an otherwise idle guest, with `plan` running on 12 others:
+
+| design | `hot` held, three runs | `plan` held, three runs |
+| --- | --- | --- |
+| poll for 0.5 ms after such a holder leaves (e410b6e, measured on another day) | 7,500 at best | not measured in this series |
+| poll for 10 ms | 7,500, 7,500, none | none, 24,000, 28,000 |
+| and end the batch when the holder leaves, if the last batch drained | 9,000 each time | 28,000, 24,000, 32,000 |
+
+The condition is what the express lane lacked: under overload no batch drains, so batches stay long. The price of polling is
+CPU on a machine that has it to spare.
+
+## Cache misses
+
+Fetching the table entries of a whole batch of calls at once, lending buffers, hashing names once and repacking a bucket in
+place gained about 8% together (pairs side by side on 4 nodes). These gained nothing, or were not kept:
+
+| tried | result |
+| --- | --- |
+| other limits on inlining; no compact object headers | within the noise |
+| pinning each node's leading carrier to a core | about 14% less CPU at `peak`. Not kept: threads that the carrier starts inherit its core, and two nodes can pick the same one |
+| shared memory between the nodes of a machine | not built. It would speed up only the benchmark, since Kestrel's hops cross machines |
+
+A cancelled plan's exception, rebuilt at each of its 6 to 9 frames, is about 9% of the CPU at `peak`.
+
 ## Figures of release 0.1.0
 
 Three runs each on 12 cores, in turn with Hazelcast: `plan` held 30,000, 35,000 and 30,000 against 15,000; `hot` held 7,500 and

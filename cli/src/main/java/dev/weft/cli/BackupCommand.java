@@ -31,7 +31,7 @@ final class BackupCommand implements Callable<Integer> {
             BackupFile.Age age = BackupFile.Age.of(admin.view(StatusCommand.ANSWER_LIMIT));
             try (Tool tool = Tool.join(config, "backup")) {
                 long objects = Tool.retrying(() -> BackupFile.write(file, age, tool.states()::export));
-                System.out.println("Backed up " + objects + " objects to " + file + ".");
+                System.out.println("Backed up " + Console.count(objects, "object") + " to " + file + ".");
             }
         } catch (IOException e) {
             throw new UserError("cannot write " + file + " (" + e + "); check its folder and the free space", e);

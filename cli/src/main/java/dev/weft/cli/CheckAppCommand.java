@@ -31,7 +31,7 @@ final class CheckAppCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
         long objects = AppCheck.run(dir.config(), app.load(), running);
-        System.out.println("The new code can take over all " + objects + " objects.");
+        System.out.println("The new code can take over all " + Console.count(objects, "object") + ".");
         return 0;
     }
 }

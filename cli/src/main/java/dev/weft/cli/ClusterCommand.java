@@ -61,9 +61,9 @@ final class ClusterCommand {
                     int machines)
             throws InterruptedException {
         ClusterSpec spec = ClusterSpec.of(nodes, app.jars).withMachines(machines);
-        Console.say("starting " + nodes + " nodes and their controllers");
+        Console.say("starting " + Console.count(nodes, "node") + " and the controllers");
         LocalCluster cluster = LocalCluster.up(dir.path, spec, Lifetime.DETACHED, Console::say);
-        System.out.println("The cluster in " + cluster.dir() + " is ready, with " + nodes + " nodes.");
+        System.out.println("The cluster in " + cluster.dir() + " is ready, with " + Console.count(nodes, "node") + ".");
         System.out.println("Its console is at " + Web.of(cluster.startConsole()).url() + " and takes the token in "
                 + cluster.dir().resolve("http.token") + ".");
     }

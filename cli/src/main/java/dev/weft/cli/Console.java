@@ -14,6 +14,11 @@ final class Console {
         System.err.println("weft: " + line);
     }
 
+    /** Such as "1 node" or "3 nodes". */
+    static String count(long number, String noun) {
+        return number + " " + noun + (number == 1 ? "" : "s");
+    }
+
     static void printJson(Object value) {
         System.out.println(new GsonBuilder()
                 .setPrettyPrinting()

@@ -28,7 +28,7 @@ final class RestoreCommand implements Callable<Integer> {
         ClusterConfig config = dir.config();
         try (BackupFile backup = BackupFile.open(file)) {
             prepare(config, backup.age());
-            System.out.println("Restored " + restore(config, backup) + " objects from " + file + ".");
+            System.out.println("Restored " + Console.count(restore(config, backup), "object") + " from " + file + ".");
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
         } catch (IOException e) {

@@ -50,7 +50,8 @@ final class RollCommand implements Callable<Integer> {
             }
             List<AppCode> running =
                     cluster.installedApps().stream().map(AppCode::load).toList();
-            Console.say("the new code can take over all " + AppCheck.run(cluster.config(), next, running) + " objects");
+            Console.say("the new code can take over all "
+                    + Console.count(AppCheck.run(cluster.config(), next, running), "object"));
             cluster.installApp(app.jars);
             rollControllers(cluster, admin, status.leader());
             try (Tool tool = Tool.join(cluster.config(), "roll")) {

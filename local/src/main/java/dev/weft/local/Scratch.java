@@ -35,7 +35,7 @@ public final class Scratch implements AutoCloseable {
     /** Reports its progress on standard error. */
     public LocalCluster startCluster(ClusterSpec spec) throws InterruptedException {
         Consumer<String> progress = line -> System.err.println("weft: " + line);
-        progress.accept("starting " + spec.nodes() + " nodes and their controllers in " + dir);
+        progress.accept("starting " + spec.nodes() + " nodes and the controllers in " + dir);
         return LocalCluster.up(dir, spec, Lifetime.OWNED, progress);
     }
 

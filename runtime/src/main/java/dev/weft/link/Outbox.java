@@ -82,10 +82,12 @@ final class Outbox {
         throw new IllegalStateException("nothing to send at " + sent + " of " + end);
     }
 
-    void acknowledge(long offset) {
+    /** Returns whether that is news. */
+    boolean acknowledge(long offset) {
         if (offset > end) {
             throw new IllegalStateException("the peer acknowledged " + offset + " bytes of " + end);
         }
+        boolean news = offset > acked;
         acked = Math.max(acked, offset);
         sent = Math.max(sent, acked);
         while (!chunks.isEmpty() && start + chunks.getFirst().size() <= acked) {
@@ -96,6 +98,7 @@ final class Outbox {
                 spare = chunk;
             }
         }
+        return news;
     }
 
     void rewind() {

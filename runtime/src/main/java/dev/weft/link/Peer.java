@@ -298,6 +298,7 @@ final class Peer implements Inbox.Sink {
         heardSinceSweep = true;
         redialNanos = FIRST_REDIAL_NANOS;
         boolean isAnswer = frame.remaining() == 0;
+        boolean hearsUs = !any(Outbox::hasWatched);
         while (frame.remaining() > 0 && !dropped) {
             int entry = frame.u8();
             int lane = entry & Wire.LANE_MASK;
@@ -308,7 +309,7 @@ final class Peer implements Inbox.Sink {
                     inboxes[lane].receive(offset, frame.array(), frame.skip(length), length);
                 }
                 case Wire.ACK -> {
-                    outboxes[lane].acknowledge(frame.varint());
+                    hearsUs |= outboxes[lane].acknowledge(frame.varint());
                     if (outboxes[lane].canSend()) {
                         links.flushLater(this);
                     }
@@ -322,8 +323,8 @@ final class Peer implements Inbox.Sink {
                 default -> throw new IllegalStateException("incarnation " + id + " sent entry " + entry);
             }
         }
-        // A link may be broken only towards the peer, whose own unwatched messages would never make it notice.
-        heard |= isAnswer || !any(Outbox::hasUnwatched);
+        // A link may be broken only towards the peer, which then still speaks but acknowledges nothing.
+        heard |= isAnswer || (hearsUs && !any(Outbox::hasUnwatched));
         acknowledgeIfMuch();
     }
 

@@ -193,6 +193,21 @@ class ReliableLinksTest {
     }
 
     @Test
+    void aPeerThatSpeaksButAcknowledgesNothingIsOverdue() {
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(500);
+        a.watched = true;
+        world.mutedPort = 1;
+        a.send(2, Lane.THREADS, 2);
+        for (int i = 0; i < 7; i++) {
+            b.send(1, Lane.THREADS, i);
+            world.runMillis(100);
+        }
+        assertThat(a.received(2, Lane.THREADS)).hasSize(7);
+        assertThat(a.links.overdueNanos(2)).isGreaterThan(500_000_000L);
+    }
+
+    @Test
     void aNodeThatJoinsALargeClusterConnectsToEveryMemberAFewAtATime() {
         List<Side> sides =
                 IntStream.rangeClosed(1, 40).mapToObj(id -> new Side(world, id)).toList();

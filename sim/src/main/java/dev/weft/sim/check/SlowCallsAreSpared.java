@@ -49,7 +49,9 @@ public final class SlowCallsAreSpared implements Observer {
 
     @Override
     public void finished(Step step, Place place) {
-        if (step.kind == Step.Kind.SLEEP && !Thread.currentThread().isInterrupted()) {
+        // The handlers of a thread that failed early in its sleep may run for any time.
+        boolean slept = timeline.now() - restingSince.getOrDefault(step.plan, timeline.now()) > WHILE_NANOS;
+        if (step.kind == Step.Kind.SLEEP && !(slept && Thread.currentThread().isInterrupted())) {
             restingSince.remove(step.plan);
         }
     }

@@ -53,6 +53,25 @@ Deadlines could also fail healthy calls: those that waited for another thread's 
 queue, and those whose reply had arrived. A queue is now an excuse, but not for a call that a fault has already delayed or
 on a node that has just joined, or the 7.5 s after a power cut would be back.
 
+## Waits that gave no sign
+
+With chains among the probes, 6 of 100,000 seeds had one that took over 5 s. Lowering the limit to 4.5 s in a scratch copy
+showed the last three causes below, which would have been rarer.
+
+| cause | fix |
+| --- | --- |
+| A callee that could send but not hear kept probing, and its caller took that for life | a frame counts only if it acknowledges something |
+| A pause of under 1.25 s ends before a caller's probe is overdue, and several add up | the node says that it was paused |
+| A thread waited for its own member's lease before its call left | that is a sign |
+| Under packet loss, five steps in two seconds passed for a loop in the application | steps count only if they are close together |
+| A call returned in time, and then waited 4 s more for its saves | that wait is part of every call, not only of a timed one |
+| A write to an object on loan waited unseen for its primary | that is a sign |
+
+Overload alone also failed threads: five plans, with `peak` at 4,500 a second on four cores. Evidence of queueing was kept
+by each member, and a chain that queued a little at each of 15 hops never had enough on one. Letting an overloaded member
+vouch at once would cost several messages a hop, just when there is no time for them. Instead each member adds up the time
+for which it has been told of overload, which costs one message a tick.
+
 ## An interrupter that has seen an unsaved write
 
 It waits for that write's fate before it sends, for up to 4 s if the write's node is failing. Three ways round were

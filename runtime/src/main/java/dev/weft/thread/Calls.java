@@ -165,7 +165,7 @@ final class Calls {
         if (strand.held != null) {
             site.willUse(strand.held.ref); // its release probably comes next
         }
-        warnIfOverloaded(strand);
+        warnIfOverloaded(strand, message.baggage());
         strand.arrive(message.baggage());
 
         site.fence.checkAnchors(strand);
@@ -187,7 +187,7 @@ final class Calls {
         strand.incoming = call;
         site.willUse(call.ref());
         strand.caller = from;
-        warnIfOverloaded(strand);
+        warnIfOverloaded(strand, call.baggage());
 
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
@@ -217,9 +217,15 @@ final class Calls {
     }
 
     /** Overload is met where threads start, so a thread's origin hears of it. */
-    private void warnIfOverloaded(Strand strand) {
+    private void warnIfOverloaded(Strand strand, Baggage baggage) {
+        if (!isOverloadedForLong()) {
+            return;
+        }
+        if (baggage.watched()) {
+            site.trouble.queues(strand);
+        }
         long origin = strand.id.origin();
-        if (isOverloadedForLong() && warned.add(origin)) {
+        if (warned.add(origin)) {
             site.send(origin, Links.Lane.URGENT, new Overloaded());
             site.loop.schedule(Limits.HOLD_BACK_NANOS / 2, () -> warned.remove(origin));
         }
@@ -305,7 +311,7 @@ final class Calls {
     void tick() {
         outstanding.values().removeIf((int count) -> count == 0);
         for (long callee : outstanding.keySet().toLongArray()) {
-            site.deadlines.waited(site.links.overdueNanos(callee));
+            site.trouble.waited(site.links.overdueNanos(callee));
             if (site.links.silenceNanos(callee) > Limits.PATIENCE_NANOS) {
                 String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over 4 s";
                 for (Strand strand : List.copyOf(site.strands.values())) {

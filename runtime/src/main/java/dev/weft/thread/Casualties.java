@@ -46,7 +46,8 @@ final class Casualties {
         boolean anyGone = anyGone();
         members = view.members();
         if (anyGone && fenced) {
-            site.deadlines.noteFault();
+            site.trouble.noteFault();
+            site.trouble.noteLoss();
             unsearched.clear();
             unsearched.addAll(site.strands.values());
             search();

@@ -334,7 +334,7 @@ final class Ledger {
         if (vigil.strand.vigil != vigil || vigil.strand.death != null) {
             return true;
         }
-        site.deadlines.holdsUp(vigil.strand, now - vigil.sinceNanos);
+        site.trouble.holdsUp(vigil.strand, now - vigil.sinceNanos);
         if (now - vigil.sinceNanos > Limits.PATIENCE_NANOS) {
             long primary = site.view().shards().primary(shard);
             String where = primary == 0 ? "shard " + shard : site.nameOf(primary);

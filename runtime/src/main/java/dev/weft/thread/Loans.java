@@ -223,7 +223,9 @@ final class Loans {
         if (request.stamp != 0) {
             return true;
         }
-        if (site.loop.nanoTime() - request.madeNanos > Limits.PATIENCE_NANOS) {
+        long waited = site.loop.nanoTime() - request.madeNanos;
+        site.trouble.holdsUp(strand, waited);
+        if (waited > Limits.PATIENCE_NANOS) {
             site.fence.kill(strand, request.cell.ref + " cannot be saved: too few of its copies take writes");
             strand.checkAlive();
         }

@@ -66,7 +66,7 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To an origin: calls wait long for their turn here, so start no threads for a moment. */
+    /** To an origin or a caller: calls wait long for their turn here, so start no threads for a moment. */
     record Overloaded() implements Message {
         @Override
         public void write(Out out) {

@@ -27,6 +27,9 @@ final class Route {
     /** See {@link Deadlines}. */
     boolean timed;
 
+    /** {@link Trouble#overloadedNanos} when the timing began. */
+    long overloadedBefore;
+
     /** Written by the strand's own thread, without the lock. */
     boolean ended;
 
@@ -76,12 +79,10 @@ final class Route {
         strand.route = this;
     }
 
-    /** For an operation that has a deadline, the wait for its saves counts too. */
+    /** The wait for its saves is part of the operation, which may yet be given a deadline. */
     void end() {
         try {
-            if (timed) {
-                strand.resume();
-            }
+            strand.resume();
         } finally {
             ended = true;
             strand.route = outer;
@@ -97,7 +98,7 @@ final class Route {
         }
         if (owner == 0) {
             delayed = true;
-            site.deadlines.holdsUp(strand, delayNanos());
+            site.trouble.holdsUp(strand, delayNanos());
             site.stall(strand);
         }
         return owner != 0;

@@ -65,6 +65,7 @@ final class Site {
     final Cells cells;
     final Loans loans;
     final Ledger ledger;
+    final Trouble trouble;
     final Deadlines deadlines;
     final Vouchers vouchers;
 
@@ -88,6 +89,7 @@ final class Site {
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
+        this.trouble = new Trouble(this);
         this.deadlines = new Deadlines(this);
         this.vouchers = new Vouchers(this);
         causality.viewChanged(view());
@@ -101,6 +103,10 @@ final class Site {
 
     boolean serves(int shard) {
         return shards != null && expelled == null && shards.serves(shard);
+    }
+
+    boolean hasShards() {
+        return shards != null;
     }
 
     Shards shards() {
@@ -172,8 +178,11 @@ final class Site {
             case Return returned -> calls.returned(from, returned);
             case Underway underway -> vouchers.told(underway);
             case Chase chase -> vouchers.chased(chase);
-            case Troubled _ -> deadlines.noteFault();
-            case Overloaded _ -> origin.holdBack();
+            case Troubled _ -> trouble.noteFault();
+            case Overloaded _ -> {
+                origin.holdBack();
+                trouble.noteOverload();
+            }
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
             case Interrupt interrupt -> interrupts.receive(interrupt, broadcast);
@@ -239,6 +248,7 @@ final class Site {
         setLapsed(!membership.leased());
         calls.tick();
         ledger.tick();
+        trouble.tick();
         deadlines.tick();
         vouchers.tick();
         loans.retry();

@@ -198,6 +198,7 @@ final class Strand implements Loop.Gate {
         if (site.membership.leased()) {
             return frame == null || site.causality.meet(this, frame.cell);
         }
+        site.trouble.holdsUp(this);
         site.stall(this);
         return false;
     }

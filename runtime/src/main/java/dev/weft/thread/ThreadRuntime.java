@@ -162,7 +162,6 @@ public final class ThreadRuntime implements Threads {
         try {
             return strand.site.calls.perform(strand, op, ref, payload);
         } finally {
-            strand.resume();
             strand.site.saves.unlocked.resumed(strand);
         }
     }

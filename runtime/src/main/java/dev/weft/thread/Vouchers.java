@@ -18,6 +18,9 @@ final class Vouchers {
     /** A short call on a cold node is seen running at a few ticks. */
     private static final int TICKS_UNDERWAY = 5;
 
+    /** Steps that lie further apart are no loop, but a few calls that a fault lets through one by one. */
+    private static final int TICKS_BETWEEN_STEPS = 7;
+
     private static final int TICKS_QUEUED = 15;
 
     /** A member that has just joined is slow because of the fault that it is back from. */
@@ -30,10 +33,12 @@ final class Vouchers {
 
         private int steps;
         private int ticksUnderway;
+        private int ticksWithSteps;
+        private int ticksSinceStep;
         private int ticksQueued;
 
         private boolean isEnough() {
-            return ticksUnderway >= TICKS_UNDERWAY || ticksQueued >= TICKS_QUEUED;
+            return ticksUnderway + ticksWithSteps >= TICKS_UNDERWAY || ticksQueued >= TICKS_QUEUED;
         }
     }
 
@@ -122,10 +127,17 @@ final class Vouchers {
     private static void gather(Strand strand, Evidence evidence, Strand maker) {
         int steps = strand.sinceDepthCheck + (maker == strand ? 0 : maker.sinceDepthCheck);
         boolean makerIsBusy = maker != strand && (!maker.head || isInApplication(maker));
-        if (steps != evidence.steps || makerIsBusy || isInApplication(strand)) {
+        if (makerIsBusy || isInApplication(strand)) {
             evidence.ticksUnderway++;
+        } else if (steps != evidence.steps) {
+            evidence.ticksWithSteps++;
+            evidence.ticksSinceStep = 0;
         } else if (!evidence.touched && (isQueued(strand) || isQueued(maker))) {
             evidence.ticksQueued++;
+        } else if (++evidence.ticksSinceStep == TICKS_BETWEEN_STEPS) {
+            evidence.ticksWithSteps = 0;
+        } else if (strand.vigil != null && evidence.ticksWithSteps > 0) {
+            evidence.ticksWithSteps--; // it waits for a save
         }
         evidence.steps = steps;
     }

@@ -10,12 +10,14 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Chase;
+import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Troubled;
 import dev.weft.thread.Message.Underway;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -132,6 +134,79 @@ class HeldUpTest {
             node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = false);
             result.complete((byte) 7);
             assertThat(ended(running).value()).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
+    void overloadAloneFailsNoCall() throws Exception {
+        assertThat(callUnderOverload(false).value()).isEqualTo((byte) 7);
+    }
+
+    @Test
+    void butIsNoExcuseJustAfterAnEviction() throws Exception {
+        assertThat(callUnderOverload(true).thrown()).hasMessageContaining("held up");
+    }
+
+    /** The call is answered after 5 s. */
+    private static Threads.Outcome callUnderOverload(boolean afterLoss) throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            node.hear(new Troubled());
+            if (afterLoss) {
+                node.underLock(site -> site.trouble.noteLoss());
+            }
+            Threads.Outcome call = node.call();
+            for (int i = 0; i < 50; i++) {
+                node.hear(new Overloaded());
+                node.awaitTicks(1);
+            }
+            node.hear(new Return(call.thread(), LoneNode.NO_BAGGAGE, Reply.done(new byte[] {7})));
+            return ended(call);
+        }
+    }
+
+    @Test
+    void aNodeThatWasPausedSaysSo() throws Exception {
+        try (LoneNode node = new LoneNode(1)) {
+            node.awaitTicks(2);
+            node.underLock(_ -> LockSupport.parkNanos(Trouble.SIGN_NANOS + 3 * Limits.TICK_NANOS));
+            assertThat(node.next(Troubled.class)).isEqualTo(new Troubled());
+        }
+    }
+
+    @Test
+    void aWaitForTheLeaseCountsTowardsTheDeadline() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            node.leased = false;
+            Threads.Outcome call = node.call();
+            node.awaitTicks(10);
+            node.leased = true;
+            assertThat(((Call) node.next(Call.class)).baggage().watched()).isTrue();
+            assertThat(ended(call).thrown()).hasMessageContaining("held up");
+        }
+    }
+
+    @Test
+    void aLoopOverCallsIsVouchedForButNotAFewCallsFarApart() {
+        assertThat(vouchesForStepsEvery(4)).isTrue();
+        assertThat(vouchesForStepsEvery(9)).isFalse();
+    }
+
+    private static boolean vouchesForStepsEvery(int ticks) {
+        try (LoneNode node = new LoneNode()) {
+            node.underLock(site -> {
+                Strand strand = new Strand(site, VISITOR, LoneNode.fromPeer());
+                site.strands.put(VISITOR, strand);
+                strand.head = true;
+                site.vouchers.watch(strand, 0);
+                for (int step = 0; step < 8; step++) {
+                    strand.sinceDepthCheck++;
+                    IntStream.range(0, ticks).forEach(_ -> site.vouchers.tick());
+                }
+                site.strands.remove(VISITOR);
+            });
+            return node.hasSent(Underway.class);
         }
     }
 

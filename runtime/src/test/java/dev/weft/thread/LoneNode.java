@@ -52,6 +52,7 @@ final class LoneNode implements AutoCloseable {
 
     volatile Supplier<Counter> constructor = Counter::new;
     volatile boolean restoreFails;
+    volatile boolean leased = true;
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -90,13 +91,14 @@ final class LoneNode implements AutoCloseable {
             case "members" -> Collections.nCopies(nodes, someNode);
             case "stableEpoch" -> Math.min(epoch, stableUpTo);
             case "hasUnclaimedLoans" -> false;
+            case "isLarge" -> nodes > 32;
             default -> epoch;
         });
         List<Membership.Listener> listeners = new ArrayList<>();
         Membership membership = fake(Membership.class, (name, arguments) -> switch (name) {
             case "self" -> SELF;
             case "view" -> view;
-            case "leased" -> true;
+            case "leased" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "report" -> reports.add((Long) arguments[0]);
             case "condemn" -> condemn((ThreadId) arguments[0]);

@@ -37,8 +37,9 @@ class SilenceTest {
     @Test
     void itDoesNotCountUntilAProbeHasGoneUnanswered() {
         silence.reset(PAUSE);
-        assertThat(millisAfter(2_100, Patience.MANY_MEMBERS)).isEqualTo(2_100);
-        assertThat(millisAfter(400, Patience.MANY_MEMBERS)).isEqualTo(4_500);
+        long probe = NANOSECONDS.toMillis(Patience.MANY_MEMBERS.unansweredNanos);
+        assertThat(millisAfter(probe + 450, Patience.MANY_MEMBERS)).isEqualTo(probe + 450);
+        assertThat(millisAfter(50, Patience.MANY_MEMBERS)).isEqualTo(probe + 500 + 2_000);
     }
 
     private long millisAfter(long millis, Patience patience) {

@@ -291,7 +291,8 @@ public final class ReliableLinks implements Links {
             View view = membership.view();
             patience = Patience.of(view);
             View.Member me = view.member(self());
-            if (view.isLarge() && view.shards().count() > 0 && me != null && me.isNode()) {
+            // A cluster's first nodes have no calls to spare each other, and would all connect to all at once.
+            if (view.isLarge() && view.shards().isPlaced() && me != null && me.isNode()) {
                 List<Peer> others = view.members().stream()
                         .filter(member -> member.incarnation() < self)
                         .map(member -> Objects.requireNonNull(peerIfMember(member.incarnation())))

@@ -3,6 +3,7 @@ package dev.weft.link;
 import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
+import dev.weft.placement.Placer;
 import dev.weft.placement.ShardMap;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -45,9 +46,12 @@ final class FakeMembership extends InertMembership {
         listeners().forEach(listener -> listener.viewChanged(before, view));
     }
 
-    void joinServingCluster() {
-        shards = (ShardMap) Proxy.newProxyInstance(
-                ShardMap.class.getClassLoader(), new Class<?>[] {ShardMap.class}, (_, _, _) -> 32);
+    /** Joins a cluster that serves once it has {@code firstNodes} nodes, and has one. */
+    void join(int firstNodes) {
+        Placer placer = new Placer(32, firstNodes);
+        placer.joined(1, "node-1", "machine-1", new byte[0]);
+        placer.commit(1);
+        shards = placer.layout();
         listeners().forEach(Listener::joined);
     }
 

@@ -212,11 +212,21 @@ class ReliableLinksTest {
         List<Side> sides =
                 IntStream.rangeClosed(1, 40).mapToObj(id -> new Side(world, id)).toList();
         sides.forEach(side -> side.joinClusterOf(40));
-        sides.getLast().membership.joinServingCluster();
+        sides.getLast().membership.join(1);
         world.runMillis(5);
         assertThat(world.openConnections()).isEqualTo(4);
         world.runMillis(200);
         assertThat(world.openConnections()).isEqualTo(39);
+    }
+
+    @Test
+    void theFirstNodesOfALargeClusterConnectToNobody() {
+        List<Side> sides =
+                IntStream.rangeClosed(1, 40).mapToObj(id -> new Side(world, id)).toList();
+        sides.forEach(side -> side.joinClusterOf(40));
+        sides.getLast().membership.join(50);
+        world.runMillis(200);
+        assertThat(world.openConnections()).isZero();
     }
 
     /** Leaves a connection open, and has both sides send unwatched. */

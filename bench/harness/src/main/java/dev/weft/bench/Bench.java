@@ -39,7 +39,7 @@ public record Bench(Testbed testbed, LoadOptions options, int regionNumber, Sche
             try {
                 tally.check(before, drivers.census(file), counters);
             } catch (UserError e) {
-                counters.add("the counters could not be read: " + e.getMessage());
+                counters.add(Violations.Kind.WRONG_COUNTER, "the counters could not be read: " + e.getMessage());
             }
             return new Report(
                     Report.FORMAT, options.profile, List.of(regionNumber), schedule.faultSeconds(), steps, counters);

@@ -50,7 +50,7 @@ public record Report(
 
     /** Prints what is left to say, ending with the line of the highest rate held, and returns the exit code. */
     public int conclude(PrintStream out) {
-        counters.examples().forEach(example -> out.println("violation: " + example));
+        print(counters, out);
         long violations = violations();
         Rate best = steps.stream()
                 .filter(Rate::inTime)
@@ -95,7 +95,14 @@ public record Report(
         if (result.failed() > 0) {
             out.println("  " + result.failed() + " plans failed and were started again");
         }
-        result.violations().examples().forEach(example -> out.println("violation: " + example));
+        print(result.violations(), out);
+    }
+
+    private static void print(Violations violations, PrintStream out) {
+        violations.examples().forEach(example -> out.println("violation: " + example));
+        if (violations.count() > 0) {
+            out.println("  violations by kind: " + violations.byKind());
+        }
     }
 
     private static String figures(Rate step, long violations) {

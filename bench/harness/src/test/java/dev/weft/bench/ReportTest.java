@@ -50,9 +50,24 @@ class ReportTest {
     void lateIsTwoAndWrongIsOne() {
         assertThat(conclude(report(0, step(100, 51)))).isEqualTo(2);
         Report wrong = report(0, step(100, 1));
-        wrong.counters().add("a write was lost");
+        wrong.counters().add(Violations.Kind.WRONG_COUNTER, "a write was lost");
         assertThat(conclude(wrong)).isOne();
         assertThat(lastLine()).endsWith(" violations=1");
+    }
+
+    @Test
+    void aFloodOfOneKindOfViolationHidesNoOther(@TempDir Path dir) throws IOException {
+        Report flooded = report(0, step(100, 1));
+        for (int i = 0; i < 100; i++) {
+            flooded.counters().add(Violations.Kind.LATE_INTERRUPT, "late");
+        }
+        flooded.counters().add(Violations.Kind.WRONG_COUNTER, "a write was lost");
+        Report other = report(1, step(100, 1));
+        other.counters().add(Violations.Kind.LATE_INTERRUPT, "late");
+        ReportFile.write(dir.resolve("other"), other);
+        conclude(flooded.plus(ReportFile.read(dir.resolve("other"))));
+        assertThat(output.toString(StandardCharsets.UTF_8))
+                .contains("violation: a write was lost", "wrong_counter=1 late_interrupt=101");
     }
 
     @Test

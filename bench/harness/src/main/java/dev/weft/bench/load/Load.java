@@ -175,7 +175,9 @@ final class Load {
         }
         live.forEach(flight -> scorer.neverEnded(flight, flight.threadId.get()));
         if (scorer.openCancels() > 0) {
-            scorer.result().violations.add(scorer.openCancels() + " calls of interrupt() never returned");
+            scorer.result()
+                    .violations
+                    .add(Violations.Kind.NEVER_ENDED, scorer.openCancels() + " calls of interrupt() never returned");
         }
         if (dispatcher != null) {
             dispatcher.hurry(0);
@@ -187,11 +189,12 @@ final class Load {
         if (now - reportedNanos >= REPORT_NANOS) {
             System.err.printf(
                     Locale.ROOT,
-                    "weft: %4d s  %.0f plans/s, %d live, %d failed so far%n",
+                    "weft: %4d s  %.0f plans/s, %d live, %d failed and %d violations so far%n",
                     Math.round((now - step.fromNanos()) / 1e9),
                     endedSinceReport * 1e9 / (now - reportedNanos),
                     live.size(),
-                    scorer.result().failed);
+                    scorer.result().failed,
+                    scorer.result().violations.count());
             reportedNanos = now;
             endedSinceReport = 0;
         }

@@ -60,7 +60,7 @@ final class Scorer {
 
     void neverEnded(Flight flight, String threadId) {
         tally.addPossible(flight.trip);
-        result.violations.add("thread " + threadId + " never ended: " + describe(flight));
+        result.violations.add(Violations.Kind.NEVER_ENDED, "thread " + threadId + " never ended: " + describe(flight));
     }
 
     void interruptReturned(long planId, long nanos) {
@@ -84,17 +84,21 @@ final class Scorer {
         if (flight.thrown == null) {
             tally.addTold(flight.trip);
             if (cancelled || flight.price != flight.trip.price()) {
-                result.violations.add("wrong price " + flight.price + ": " + describe(flight));
+                result.violations.add(
+                        Violations.Kind.WRONG_ANSWER, "wrong price " + flight.price + ": " + describe(flight));
             }
         } else {
             tally.addPossible(flight.trip);
             if (!cancelled || !(flight.thrown instanceof InterruptedException)) {
-                result.violations.add(flight.thrown + " at " + Arrays.toString(flight.thrown.getStackTrace()) + ": "
-                        + describe(flight));
+                result.violations.add(
+                        Violations.Kind.WRONG_ANSWER,
+                        flight.thrown + " at " + Arrays.toString(flight.thrown.getStackTrace()) + ": "
+                                + describe(flight));
             }
         }
         if (flight.leftInterrupted) {
-            result.violations.add("an interrupt was raised twice, or unasked: " + describe(flight));
+            result.violations.add(
+                    Violations.Kind.STRAY_INTERRUPT, "an interrupt was raised twice, or unasked: " + describe(flight));
         }
     }
 
@@ -120,7 +124,9 @@ final class Scorer {
         }
         result.cancels.add(nanos);
         if (nanos > CANCEL_LIMIT_NANOS) {
-            result.violations.add("an interrupt took " + nanos / 1_000_000 + " ms: " + describe(flight));
+            result.violations.add(
+                    Violations.Kind.LATE_INTERRUPT,
+                    "an interrupt took " + nanos / 1_000_000 + " ms: " + describe(flight));
         }
     }
 
@@ -129,13 +135,17 @@ final class Scorer {
         result.failed++;
         OptionalLong fault = step.latestFault(flight.endNanos);
         if (fault.isEmpty()) {
-            result.violations.add("a plan failed, though no fault was injected: " + flight.thrown);
+            result.violations.add(
+                    Violations.Kind.FAILURE_WITHOUT_FAULT,
+                    "a plan failed, though no fault was injected: " + flight.thrown);
             return;
         }
         long nanos = flight.endNanos - Math.max(fault.getAsLong(), flight.startNanos);
         result.slowestFailureNanos = Math.max(result.slowestFailureNanos, nanos);
         if (nanos > FAILURE_LIMIT_NANOS) {
-            result.violations.add("a failure error took " + nanos / 1_000_000 + " ms: " + flight.thrown);
+            result.violations.add(
+                    Violations.Kind.LATE_FAILURE,
+                    "a failure error took " + nanos / 1_000_000 + " ms: " + flight.thrown);
         }
     }
 

@@ -51,8 +51,10 @@ public final class Tally {
             long possible = counts[i] / POSSIBLE;
             long rise = after[i] - before[i];
             if (rise < told || rise > told + possible) {
-                violations.add("the counter of object " + (region.first() + i) + " rose by " + rise + "; clients were"
-                        + " told of " + told + " visits, and " + possible + " more were possible");
+                violations.add(
+                        Violations.Kind.WRONG_COUNTER,
+                        "the counter of object " + (region.first() + i) + " rose by " + rise + "; clients were"
+                                + " told of " + told + " visits, and " + possible + " more were possible");
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
 import dev.weft.values.JdkLocks;
 import dev.weft.values.Values;
+import dev.weft.values.Writes;
 import dev.weft.wire.In;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -143,13 +144,13 @@ final class Bodies implements Application {
         return values.note(body, base);
     }
 
-    /** The calling thread is about to write to that key or field. */
-    void writing(Object target, @Nullable Object place) {
-        Frame frame = space.threads.frame();
+    /** Null unless the calling thread runs beside unreleased writes, and the target is in that state. */
+    static @Nullable Writes writesTo(@Nullable Object target) {
+        Frame frame = ObjectSpace.frame();
         Object note = frame == null ? null : frame.note();
-        if (note != null) {
-            values.wrote(note, target, place);
-        }
+        return note == null || target == null
+                ? null
+                : ObjectSpace.current().bodies.values.writesTo(note, target);
     }
 
     @Override

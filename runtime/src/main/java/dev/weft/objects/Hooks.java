@@ -6,13 +6,16 @@ import dev.weft.model.Ref;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
+import dev.weft.values.Writes;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -260,13 +263,53 @@ public final class Hooks {
         }
     }
 
-    /** Before a write to that key, or to the field of that name. No comparison finds one that repeats another thread's. */
-    public static void writing(@Nullable Object target, @Nullable Object place) {
-        ObjectSpace space = Bodies.anyNotes ? ObjectSpace.installed() : null;
-        if (space != null && target != null) {
-            space.bodies.writing(target, place);
+    // Writes that may repeat a holder's
+
+    public static void writingField(@Nullable Object target, String name) {
+        Writes writes = writesTo(target);
+        if (writes != null) {
+            writes.field(name);
         }
     }
+
+    public static void writingAt(@Nullable Object target, int index) {
+        writingRange(target, index, index + 1);
+    }
+
+    public static void writingRange(@Nullable Object target, int from, int to) {
+        Writes writes = writesTo(target);
+        if (writes != null) {
+            writes.range(from, to);
+        }
+    }
+
+    public static void writingKey(@Nullable Object target, @Nullable Object key) {
+        Writes writes = writesTo(target);
+        if (writes != null) {
+            writes.key(key);
+        }
+    }
+
+    /** The keys are those of a map, or the elements of a collection. */
+    public static void writingKeys(@Nullable Object target, @Nullable Object keys) {
+        Writes writes = writesTo(target);
+        if (writes != null && (keys instanceof Map<?, ?> map ? map.keySet() : keys) instanceof Collection<?> all) {
+            all.forEach(writes::key);
+        }
+    }
+
+    public static void writingAll(@Nullable Object target) {
+        Writes writes = writesTo(target);
+        if (writes != null) {
+            writes.everywhere();
+        }
+    }
+
+    private static @Nullable Writes writesTo(@Nullable Object target) {
+        return Bodies.anyNotes ? Bodies.writesTo(target) : null;
+    }
+
+    // Escapes
 
     /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
     public static void publishing(@Nullable Object via) {
@@ -286,9 +329,9 @@ public final class Hooks {
     }
 
     /** Before a Field, VarHandle, MethodHandle or field updater is applied to the target. */
-    public static void reflecting(Object accessor, @Nullable Object target) {
+    public static void reflecting(Object accessor, @Nullable Object target, boolean writes) {
         Identity identity = Identity.of(target);
-        if (identity == null || !Reflection.reachesField(accessor)) {
+        if (target == null || identity == null || !Reflection.reachesField(accessor)) {
             return;
         }
         Frame frame = frameIn(identity);
@@ -296,7 +339,7 @@ public final class Hooks {
             throw new RefusedError("Reflection was used on a field of " + identity.ref
                     + " from outside that object, where" + " its fields are blank. Call one of its methods instead.");
         }
-        Reflection.note(frame, accessor);
+        Reflection.note(frame, accessor, target, writes);
     }
 
     // Monitors

@@ -1,14 +1,22 @@
 package dev.weft.objects;
 
 import dev.weft.thread.Frame;
+import dev.weft.values.Fields;
+import dev.weft.values.WeakIdentityMap;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import org.jspecify.annotations.Nullable;
 
 /** Field access that the weaver cannot see into. */
 final class Reflection {
+    private static final WeakIdentityMap<Marks> MARKS = new WeakIdentityMap<>();
+
+    /** What any use of an accessor marks in the frame, and what a write marks besides. */
+    private record Marks(long reached, long written) {}
+
     private Reflection() {}
 
     /** Whether the accessor works on a field of its first argument, rather than calling or storing it. */
@@ -26,12 +34,27 @@ final class Reflection {
         };
     }
 
-    /** Notes the field as changed, or all fields if the accessor does not tell which. */
-    static void note(Frame frame, Object accessor) {
-        long mask = accessor instanceof Field field && !Modifier.isTransient(field.getModifiers())
-                ? 1L << SharedType.bit(field)
-                : -1;
-        frame.written |= mask;
-        frame.reached |= mask;
+    /**
+     * Marks the field. Only a certain write counts as an assignment, which is saved whatever the monitor's holder has put
+     * there. Where the field is unknown or transient, any may have changed.
+     */
+    static void note(Frame frame, Object accessor, Object target, boolean writes) {
+        Marks marks = MARKS.get(accessor);
+        if (marks == null) {
+            marks = marks(accessor instanceof Field field ? field : Fields.accessedBy(accessor, target.getClass()));
+            MARKS.put(accessor, marks);
+        }
+        frame.reached |= marks.reached;
+        if (writes && !(accessor instanceof MethodHandle getter && getter.type().parameterCount() == 1)) {
+            frame.written |= marks.written;
+        }
+    }
+
+    private static Marks marks(@Nullable Field field) {
+        if (field == null || Modifier.isTransient(field.getModifiers())) {
+            return new Marks(-1, 0);
+        }
+        long bit = 1L << SharedType.bit(field);
+        return new Marks(field.getType().isPrimitive() ? 0 : bit, bit);
     }
 }

@@ -15,6 +15,21 @@ public final class Fields {
         return Internals.fields(type);
     }
 
+    /** The field of that class which a VarHandle, a field updater or a getter or setter works on, if it can be told. */
+    public static @Nullable Field accessedBy(Object accessor, Class<?> type) {
+        for (Field inside : of(accessor.getClass())) {
+            if (Internals.isJdk(inside.getDeclaringClass())
+                    && inside.getName().matches("offset|fieldOffset")
+                    && read(inside, accessor) instanceof Number offset) {
+                return of(type).stream()
+                        .filter(field -> Internals.offset(field) == offset.longValue())
+                        .findFirst()
+                        .orElse(null);
+            }
+        }
+        return null;
+    }
+
     /** The target of a static field is ignored. */
     public static @Nullable Object read(Field field, @Nullable Object target) {
         try {

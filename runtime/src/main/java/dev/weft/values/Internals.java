@@ -2,6 +2,7 @@ package dev.weft.values;
 
 import dev.weft.RefusedError;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -51,6 +52,19 @@ final class Internals {
                 }
             };
         } catch (ReflectiveOperationException e) {
+            throw unchecked(e);
+        }
+    }
+
+    static long offset(Field field) {
+        try {
+            Class<?> unsafe = jdkClass("jdk.internal.misc.Unsafe");
+            Object instance = LOOKUP.findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe))
+                    .invoke();
+            return (long)
+                    LOOKUP.findVirtual(unsafe, "objectFieldOffset", MethodType.methodType(long.class, Field.class))
+                            .invoke(instance, field);
+        } catch (Throwable e) {
             throw unchecked(e);
         }
     }

@@ -1,8 +1,10 @@
 package dev.weft.values;
 
 import dev.weft.model.Ref;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,34 +27,95 @@ final class Merge {
         this.kinds = kinds;
     }
 
-    /** Null if it gives up. {@code written} has the keys, or the names of fields, that count as changed in any case. */
+    /** Null if it gives up. The places in {@code writes} count as changed in any case. */
     @Nullable
-    Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now, List<@Nullable Object> written) {
+    Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now, @Nullable Writes writes) {
+        if (writes != null && writes.everywhere) {
+            boolean hasOwnFields = kind instanceof ObjectKind object && object.base != null && !object.slots.isEmpty();
+            Shape own = hasOwnFields ? of(value, kind, saved, before, now) : now;
+            return own == null ? null : now.with(fields(hasOwnFields ? kind : null), own);
+        }
         Shape merged = of(value, kind, saved, before, now);
-        if (merged == null || written.isEmpty()) {
+        if (merged == null || writes == null) {
             return merged;
         }
-        if (kind instanceof CollectionKind collection && (value instanceof Map || value instanceof Set)) {
-            return withKeys(value, collection.offset(), merged, now, written);
+        if (value.getClass().isArray()) {
+            IntStream indices = writes.indices.stream().filter(index -> index < Array.getLength(value));
+            return merged.with(indices.mapToObj(index -> Place.element(value, index)), now);
         }
-        if (kind instanceof ObjectKind object && !(value instanceof Map || value instanceof Set)) {
-            for (Slot slot : object.slots.values()) {
-                merged = written.contains(slot.field.getName()) ? merged.with(object, slot, now) : merged;
-            }
+        merged = merged.with(fields(kind).filter(place -> writes.fields.contains(place.name())), now);
+        int fixed = partsBeforeElements(kind);
+        if (fixed >= 0) {
+            return withElements(value, fixed, merged, now, writes);
         }
-        return merged;
+        return value instanceof BitSet && !isSame(merged, now) ? null : merged;
     }
 
-    private Shape withKeys(Object value, int fixed, Shape merged, Shape now, List<@Nullable Object> written) {
-        int stride = value instanceof Map ? 2 : 1;
-        boolean byIdentity = value instanceof IdentityHashMap;
-        List<@Nullable Object> old = Arrays.asList(merged.parts());
-        var entries = entries(old.subList(fixed, old.size()), stride, byIdentity);
-        var later = entries(Arrays.asList(now.parts()).subList(fixed, now.parts().length), stride, byIdentity);
-        entries(written, 1, byIdentity).keySet().forEach(key -> entries.compute(key, (_, _) -> later.get(key)));
-        List<@Nullable Object> parts = new ArrayList<>(old.subList(0, fixed));
-        entries.values().forEach(parts::addAll);
+    private @Nullable Shape withElements(Object value, int fixed, Shape merged, Shape now, Writes writes) {
+        List<@Nullable Object> parts = new ArrayList<>(Arrays.asList(merged.parts()));
+        List<@Nullable Object> elements = parts.subList(fixed, parts.size());
+        List<@Nullable Object> later = Arrays.asList(now.parts()).subList(fixed, now.parts().length);
+        if (value instanceof Map || value instanceof Set) {
+            int stride = value instanceof Map ? 2 : 1;
+            boolean byIdentity = value instanceof IdentityHashMap;
+            var entries = entries(new ArrayList<>(elements), stride, byIdentity);
+            var present = entries(later, stride, byIdentity);
+            entries(writes.keys, 1, byIdentity)
+                    .keySet()
+                    .forEach(key -> entries.compute(key, (_, _) -> present.get(key)));
+            elements.clear();
+            entries.values().forEach(elements::addAll);
+        } else {
+            for (int index :
+                    writes.indices.stream().filter(i -> i < later.size()).toArray()) {
+                if (elements.size() == later.size()) {
+                    elements.set(index, later.get(index));
+                } else if (index >= elements.size() || !same(elements.get(index), later.get(index))) {
+                    return null; // there is no telling which saved element that is
+                }
+            }
+            var removed = entries(writes.keys, 1, false).keySet();
+            if (!removed.isEmpty()) {
+                removed.removeAll(entries(later, 1, false).keySet());
+                elements.removeIf(element -> removed.contains(key(element, false)));
+            }
+        }
         return new Shape(merged.head(), parts.toArray());
+    }
+
+    /** Whether both have changed one element of an array, or one field that is not volatile. */
+    boolean overwrites(Object value, Kind kind, Shape saved, Shape before, Shape now) {
+        return !isSame(saved, before)
+                && Stream.concat(elements(value), fields(kind).filter(place -> !place.isVolatile()))
+                        .anyMatch(place -> !same(place, saved, before) && !same(place, before, now));
+    }
+
+    /** Whether they have changed different elements of an array. */
+    boolean interleaves(Object value, Shape saved, Shape before, Shape now) {
+        return !isSame(saved, before)
+                && elements(value).anyMatch(place -> same(place, saved, before) && !same(place, before, now));
+    }
+
+    private boolean same(Place place, Shape one, Shape other) {
+        return place.width() == 0
+                ? same(one.parts()[place.at()], other.parts()[place.at()])
+                : place.hasSameBytes(one, other);
+    }
+
+    private static Stream<Place> fields(@Nullable Kind kind) {
+        return kind instanceof ObjectKind object ? Place.fieldsOf(object).stream() : Stream.empty();
+    }
+
+    private static Stream<Place> elements(Object value) {
+        return IntStream.range(0, value.getClass().isArray() ? Array.getLength(value) : 0)
+                .mapToObj(index -> Place.element(value, index));
+    }
+
+    /** Negative unless it is a collection. */
+    private static int partsBeforeElements(Kind kind) {
+        int own = kind instanceof ObjectKind object ? object.references.length : 0;
+        Kind inner = kind instanceof ObjectKind object && object.base != null ? object.base.kind : kind;
+        return inner instanceof CollectionKind collection ? own + collection.offset() : -1;
     }
 
     private @Nullable Shape of(Object value, Kind kind, Shape saved, Shape before, Shape now) {
@@ -89,25 +153,14 @@ final class Merge {
         }
         byte[] merged = saved.clone();
         int at = 0;
-        for (int width : widths(value, kind, now.length)) {
-            if (!Arrays.equals(before, at, at + width, now, at, at + width)) {
-                System.arraycopy(now, at, merged, at, width);
+        for (var places = Stream.concat(fields(kind), elements(value)).iterator(); places.hasNext(); ) {
+            Place place = places.next();
+            if (!Arrays.equals(before, at, at + place.width(), now, at, at + place.width())) {
+                System.arraycopy(now, at, merged, at, place.width());
             }
-            at += width;
+            at += place.width();
         }
         return Arrays.equals(before, at, now.length, now, at, now.length) ? merged : null;
-    }
-
-    private static int[] widths(Object value, Kind kind, int length) {
-        if (kind instanceof ObjectKind object) {
-            return object.slots.values().stream()
-                    .mapToInt(slot -> slot.primitive.width)
-                    .toArray();
-        }
-        int width = value.getClass().isArray() ? Primitive.of(value.getClass().getComponentType()).width : 0;
-        return IntStream.generate(() -> width)
-                .limit(width == 0 ? 0 : length / width)
-                .toArray();
     }
 
     private @Nullable Object @Nullable [] parts(
@@ -116,14 +169,12 @@ final class Merge {
             List<@Nullable Object> saved,
             List<@Nullable Object> before,
             List<@Nullable Object> now) {
-        int own = kind instanceof ObjectKind object ? object.references.length : 0;
-        Kind inner = kind instanceof ObjectKind object && object.base != null ? object.base.kind : kind;
-        if (!(inner instanceof CollectionKind collection)) {
+        int fixed = partsBeforeElements(kind);
+        if (fixed < 0) {
             return saved.size() == now.size() && before.size() == now.size()
                     ? places(saved, before, now).toArray()
                     : null;
         }
-        int fixed = own + collection.offset();
         List<@Nullable Object> merged = places(saved.subList(0, fixed), before, now);
         List<@Nullable Object> old = saved.subList(fixed, saved.size());
         List<@Nullable Object> earlier = before.subList(fixed, before.size());
@@ -169,16 +220,19 @@ final class Merge {
         return parts;
     }
 
-    /** A shared object's own {@code equals} is a call, so it goes by its name. */
     private Map<@Nullable Object, List<@Nullable Object>> entries(
             List<@Nullable Object> parts, int stride, boolean byIdentity) {
         Map<@Nullable Object, List<@Nullable Object>> entries = new LinkedHashMap<>();
         for (int i = 0; i < parts.size(); i += stride) {
-            Object key = parts.get(i);
-            Ref ref = key == null ? null : kinds.references.refOf(key);
-            entries.put(ref != null ? ref : byIdentity ? new Itself(key) : key, parts.subList(i, i + stride));
+            entries.put(key(parts.get(i), byIdentity), parts.subList(i, i + stride));
         }
         return entries;
+    }
+
+    /** A shared object's own {@code equals} is a call, so it goes by its name. */
+    private @Nullable Object key(@Nullable Object key, boolean byIdentity) {
+        Ref ref = key == null ? null : kinds.references.refOf(key);
+        return ref != null ? ref : byIdentity ? new Itself(key) : key;
     }
 
     private record Itself(@Nullable Object value) {

@@ -3,13 +3,16 @@ package dev.weft.values;
 import dev.weft.RefusedError;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,28 +23,35 @@ import org.jspecify.annotations.Nullable;
 final class PartialSave {
     /**
      * A body's state at one time, unless it could not be written; the shapes of the objects that it had then or at its last
-     * save; and the keys or fields of each that the thread has since written to, if only with the value that they had.
+     * save; and where the thread has written in each since then.
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
     record Note(
-            byte @Nullable [] state,
-            IdentityHashMap<Object, Shape> shapes,
-            IdentityHashMap<Object, List<@Nullable Object>> written) {
-        void wrote(Object target, @Nullable Object place) {
+            byte @Nullable [] state, IdentityHashMap<Object, Shape> shapes, IdentityHashMap<Object, Writes> written) {
+        @Nullable
+        Writes writesTo(Object target) {
+            Writes known = written.get(target);
             Shape shape = shapes.get(target);
-            if (shape == null) {
-                return;
+            if (known != null || shape == null) {
+                return known;
             }
-            written.computeIfAbsent(target, _ -> new ArrayList<>()).add(place);
-            if (target.getClass().getName().matches(WRAPPERS)) {
-                Arrays.stream(shape.parts())
-                        .filter(part -> part != target && (part instanceof Map || part instanceof Set))
-                        .forEach(part -> wrote(part, place));
+            if (!WRAPPERS.matcher(target.getClass().getName()).matches()) {
+                return written.computeIfAbsent(target, _ -> new Writes());
             }
+            return Arrays.stream(shape.parts())
+                    .filter(part -> part instanceof Map
+                            || part instanceof Collection
+                            || (part != null && part.getClass().isArray()))
+                    .filter(part -> part != target)
+                    .findFirst()
+                    .map(this::writesTo)
+                    .orElse(null);
         }
     }
 
-    private static final String WRAPPERS = "java\\.util\\..*\\$(Synchronized|Checked|SetFromMap|KeySetView).*";
+    /** The JDK's classes whose first container is what a write to them changes. */
+    private static final Pattern WRAPPERS = Pattern.compile("java\\.util\\.(.*\\$(Synchronized|Checked|\\w*SetFromMap|"
+            + "KeySetView).*|Arrays\\$ArrayList|concurrent\\.(CopyOnWriteArraySet|atomic\\.Atomic\\w+Array))");
 
     private final Kinds kinds;
     private final Object body;
@@ -93,25 +103,15 @@ final class PartialSave {
     GraphWriter run(
             byte[] base, Roster roster, @Nullable Note before, List<BodyField> fields, long assigned, long whole) {
         readSaved(base, roster.objects());
-        Merge merge = new Merge(kinds);
-        for (Map.Entry<Object, Shape> saved : before == null ? Set.<Map.Entry<Object, Shape>>of() : shapes.entrySet()) {
-            Object value = saved.getKey();
-            Kind kind = kindOf(value);
-            Shape earlier = Objects.requireNonNull(before).shapes.get(value);
-            List<@Nullable Object> written = before.written.getOrDefault(value, List.of());
-            Shape merged = earlier == null
-                    ? null
-                    : merge.of(value, kind, saved.getValue(), earlier, shape(value, kind), written);
-            if (merged == null) {
-                return null;
-            }
-            saved.setValue(merged);
+        if (before != null && !repeat(before)) {
+            return null;
         }
-        Shape now = shape(body, bodyKind);
-        fields.stream()
+        Set<Slot> taken = fields.stream()
                 .filter(field -> field.isIn(assigned | whole))
-                .forEach(field -> shapes.compute(
-                        body, (_, shape) -> Objects.requireNonNull(shape).with(bodyKind, field.slot, now)));
+                .map(field -> field.slot)
+                .collect(Collectors.toSet());
+        Stream<Place> places = Place.fieldsOf(bodyKind).stream().filter(place -> taken.contains(place.field()));
+        shapes.put(body, Objects.requireNonNull(shapes.get(body)).with(places, shape(body, bodyKind)));
         for (BodyField field : fields) {
             if (field.isIn(whole) && field.slot.isReference()) {
                 Image.of(kinds, field.slot.get(body)).objects().forEach(shapes::remove);
@@ -119,6 +119,35 @@ final class PartialSave {
         }
         GraphWriter writer = write(shapes);
         return loads(writer.out.toBytes()) ? writer : null;
+    }
+
+    /**
+     * Repeats the thread's changes on the saved shapes. False if one would be lost or misplaced: it is to an object that
+     * only the holder has put in the state, or the thread has gone on from the holder's value, as from the end of a ring.
+     */
+    private boolean repeat(Note before) {
+        Merge merge = new Merge(kinds);
+        boolean overwrote = false;
+        boolean interleaved = false;
+        for (Map.Entry<Object, Shape> noted : before.shapes.entrySet()) {
+            Object value = noted.getKey();
+            Kind kind = kindOf(value);
+            Shape saved = shapes.get(value);
+            Shape earlier = noted.getValue();
+            Shape now = shape(value, kind);
+            Writes writes = before.written.get(value);
+            if (writes == null && merge.isSame(earlier, now)) {
+                continue;
+            }
+            Shape merged = saved == null ? null : merge.of(value, kind, saved, earlier, now, writes);
+            if (saved == null || merged == null) {
+                return false;
+            }
+            overwrote |= merge.overwrites(value, kind, saved, earlier, now);
+            interleaved |= merge.interleaves(value, saved, earlier, now);
+            shapes.put(value, merged);
+        }
+        return !(overwrote && interleaved) && before.shapes.keySet().containsAll(shapes.keySet());
     }
 
     private void readSaved(byte[] base, List<Object> live) {

@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one object held at some time: the bytes of its head, and its parts themselves. */
@@ -15,20 +16,10 @@ record Shape(byte[] head, @Nullable Object[] parts) {
         return new Shape(head, parts);
     }
 
-    /** This shape, with one field as the other has it. */
-    Shape with(ObjectKind kind, Slot field, Shape other) {
+    /** This shape, with these places as the other has them. */
+    Shape with(Stream<Place> places, Shape other) {
         Shape result = new Shape(head.clone(), parts.clone());
-        int at = 0;
-        int part = 0;
-        for (Slot slot : kind.slots.values()) {
-            if (slot == field && slot.isReference()) {
-                result.parts[part] = other.parts[part];
-            } else if (slot == field) {
-                System.arraycopy(other.head, at, result.head, at, slot.primitive.width);
-            }
-            at += slot.primitive.width;
-            part += slot.isReference() ? 1 : 0;
-        }
+        places.forEach(place -> place.copy(other, result));
         return result;
     }
 }

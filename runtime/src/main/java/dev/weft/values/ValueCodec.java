@@ -175,12 +175,15 @@ public final class ValueCodec implements Values {
     public long changedSince(Object body, Object note, long fields) {
         var before = (PartialSave.Note) note;
         byte[] state = before.state();
-        return state == null || !before.written().isEmpty() ? fields : differing(body, state, fields);
+        long changed = state == null ? fields : differing(body, state, fields);
+        return before.written().isEmpty()
+                ? changed
+                : changed | (fields & fieldsLeadingTo(body, before.written()::containsKey));
     }
 
     @Override
-    public void wrote(Object note, Object target, @Nullable Object place) {
-        ((PartialSave.Note) note).wrote(target, place);
+    public @Nullable Writes writesTo(Object note, Object target) {
+        return ((PartialSave.Note) note).writesTo(target);
     }
 
     @Override
@@ -259,10 +262,14 @@ public final class ValueCodec implements Values {
 
     @Override
     public long fieldsWith(Object body, Object part) {
+        return fieldsLeadingTo(body, other -> other == part);
+    }
+
+    private long fieldsLeadingTo(Object body, Predicate<Object> isPart) {
         long fields = 0;
         for (BodyField field : bodyFields.get(body.getClass())) {
             if (field.slot.isReference()
-                    && Image.of(kinds, field.slot.get(body)).objects().stream().anyMatch(other -> other == part)) {
+                    && Image.of(kinds, field.slot.get(body)).objects().stream().anyMatch(isPart)) {
                 fields |= field.bit;
             }
         }

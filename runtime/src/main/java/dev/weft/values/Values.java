@@ -42,8 +42,9 @@ public interface Values {
 
     long restore(Object body, byte[] state, long keep);
 
-    /** Adds to the note a write to that key, or to the field of that name, which may have changed nothing. */
-    void wrote(Object note, Object target, @Nullable Object place);
+    /** Where the note keeps the thread's writes to the target. Null if that is not in the state. */
+    @Nullable
+    Writes writesTo(Object note, Object target);
 
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);

@@ -1,8 +1,10 @@
 package dev.weft.weave;
 
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
 import java.util.Set;
@@ -84,14 +86,15 @@ final class CallSites {
         if (awaitsCondition(owner, name)) {
             site.hook("checkpoint");
         }
-        if (REFLECTIVE.contains(owner)
+        boolean reflects = REFLECTIVE.contains(owner)
                 && call.opcode() != Opcode.INVOKESTATIC
                 && !name.equals("equals")
                 && type.parameterCount() > 0
                 && site.owner.hierarchy.mayBeShared(type.parameterType(0))
-                && site.mayBeShared(index, 1)) {
-            checkReflection(site, type);
-        }
+                && site.mayBeShared(index, 1);
+        boolean swaps = reflects && name.matches("(weakC|c)ompareAndSet.*");
+        boolean reads = reflects && name.startsWith("get") && !name.startsWith("getAnd");
+        int accessor = reflects ? checkReflection(site, type, !swaps && !reads) : -1;
         // Object.wait has a checkpoint of its own.
         boolean pauses = blocks(owner, name) && !name.equals("wait");
         if (pauses) {
@@ -110,6 +113,10 @@ final class CallSites {
             callJdkSuper(site, call);
         } else {
             site.code.with(call);
+        }
+        if (swaps && type.returnType().equals(ConstantDescs.CD_boolean)) {
+            site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
+            site.hook("reflecting");
         }
         // A lock that has been taken must reach its try block, so nothing is thrown after lock().
         if (blocks(owner, name)) {
@@ -179,12 +186,22 @@ final class CallSites {
                 && before.name().equalsString("currentThread");
     }
 
-    /** Shows the hook the receiver and the first argument, and leaves the stack as it was. */
-    private static void checkReflection(MethodWeaver site, MethodTypeDesc type) {
+    /** Shows the hook the receiver and the first argument, and leaves the stack as it was. Returns their two locals. */
+    private static int checkReflection(MethodWeaver site, MethodTypeDesc type, boolean writes) {
+        int accessor = site.newLocal(TypeKind.REFERENCE);
+        int target = site.newLocal(TypeKind.REFERENCE);
         int[] slots = site.storeArguments(type);
-        site.code.dup().aload(slots[0]);
+        site.code
+                .dup()
+                .dup()
+                .astore(accessor)
+                .aload(slots[0])
+                .dup()
+                .astore(target)
+                .loadConstant(writes ? 1 : 0);
         site.hook("reflecting");
         site.loadArguments(type, slots);
+        return accessor;
     }
 
     private static void construct(MethodWeaver site, int index, InvokeInstruction call) {

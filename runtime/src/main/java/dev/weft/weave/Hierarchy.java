@@ -37,6 +37,9 @@ final class Hierarchy implements ClassHierarchyResolver {
     private final boolean clusterOnly;
     private final Map<String, ClassInfo> infos = new ConcurrentHashMap<>();
 
+    /** The first two names in the packages of shared classes, such as {@code com/acme/}. */
+    private final Set<String> homes = ConcurrentHashMap.newKeySet();
+
     /** @param clusterOnly false if the classes may also run in process, where a shared class has plain instances */
     Hierarchy(
             Function<String, byte @Nullable []> wovenClasses,
@@ -56,6 +59,7 @@ final class Hierarchy implements ClassHierarchyResolver {
             byte[] bytes = Objects.requireNonNull(classPath.read(name));
             if (new String(bytes, StandardCharsets.ISO_8859_1).contains(ANNOTATION) && isShared(name)) {
                 addAncestors(name);
+                homes.add(home(name));
                 shared.add(name);
             }
         }
@@ -148,6 +152,19 @@ final class Hierarchy implements ClassHierarchyResolver {
     /** Whether every value of this static type, but null, is a shared object. Null stands for an unknown type. */
     boolean isAlwaysShared(@Nullable ClassDesc type) {
         return clusterOnly && type != null && type.isClassOrInterface() && isShared(Names.of(type));
+    }
+
+    /** Whether the class seems to be the application's own, and no library's. */
+    boolean isBesideShared(String name) {
+        if (isShared(name)) {
+            homes.add(home(name)); // its loader may not have been scanned
+        }
+        return homes.contains(home(name)) || isShareable(name);
+    }
+
+    private static String home(String name) {
+        int first = name.indexOf('/');
+        return name.substring(0, Math.max(first, name.indexOf('/', first + 1)) + 1);
     }
 
     boolean isShareable(String name) {

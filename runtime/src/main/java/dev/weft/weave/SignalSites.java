@@ -36,12 +36,6 @@ final class SignalSites {
             java/nio/channels/.*|java/nio/file/Files|java/net/(\\w*Socket|\\w*Connection|URL|http/(HttpClient|WebSocket))|\
             java/sql/(Connection|\\w*Statement)|com/sun/net/httpserver/HttpExchange|java/lang/(IO|ProcessBuilder)""");
 
-    private static final Pattern KEYED = Pattern.compile("java/util/[\\w/$]*(Map|Set|KeySetView)");
-    private static final Pattern ATOMIC =
-            Pattern.compile("java/util/concurrent/atomic/Atomic(Boolean|Integer|Long|Reference)");
-    private static final Set<String> OVERWRITES = Names.words("put add remove");
-    private static final Set<String> SETTERS = Names.words("set lazySet setRelease getAndSet");
-
     private static final Set<String> KEEPERS = Names.words("""
             add addAll addFirst addLast offer offerFirst offerLast push put putAll putFirst putLast putIfAbsent replace
             merge transfer tryTransfer set lazySet setRelease getAndSet compareAndSet exchange complete submit""");
@@ -49,6 +43,7 @@ final class SignalSites {
     private static final Set<String> THREAD_SIGNALS = Names.words("unpark interrupt start startVirtualThread");
 
     private final MethodWeaver site;
+    private final StoreSites stores;
     private final boolean woven;
 
     /** Whether the method takes a lock that threads of one process can meet at. */
@@ -71,6 +66,7 @@ final class SignalSites {
             }
         }
         this.locks = locking;
+        this.stores = new StoreSites(site, locking);
     }
 
     /** Writes what goes before this instruction. */
@@ -82,23 +78,25 @@ final class SignalSites {
             case InvokeInstruction call -> call(index, call);
             case FieldInstruction access
             when access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC -> put(index, access);
-            case ArrayStoreInstruction store
-            when store.typeKind() == TypeKind.REFERENCE && locks && !isOwn(index) && mayBePart(index, 2) -> {
-                int value = site.newLocal(TypeKind.REFERENCE);
-                site.code.astore(value).dup2().pop().aload(value);
-                site.hook("storing");
-                site.code.aload(value);
-            }
+            case ArrayStoreInstruction store -> element(index, store);
             case null, default -> {}
         }
+    }
+
+    private void element(int index, ArrayStoreInstruction store) {
+        if (store.typeKind() == TypeKind.REFERENCE && locks && !isOwn(index) && mayBePart(index, 2)) {
+            int value = site.newLocal(TypeKind.REFERENCE);
+            site.code.astore(value).dup2().pop().aload(value);
+            site.hook("storing");
+            site.code.aload(value);
+        }
+        stores.element(index, store);
     }
 
     private void call(int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (call.opcode() != Opcode.INVOKESTATIC && !MonitorSites.locksShareable(site.owner, site.method)) {
-            overwrite(owner, name, call.typeSymbol());
-        }
+        stores.call(call);
         if (name.equals(Names.CONSTRUCTOR)
                 || name.startsWith("is")
                 || (name.startsWith("get") && !name.startsWith("getAnd"))) {
@@ -118,25 +116,6 @@ final class SignalSites {
             site.hook("publishing");
         } else if (signals && call.opcode() != Opcode.INVOKESTATIC && !isOwn(index)) {
             signal(index, call.typeSymbol(), container && KEEPERS.contains(name));
-        }
-    }
-
-    /** A write that does not depend on what was there. */
-    private void overwrite(String owner, String name, MethodTypeDesc type) {
-        boolean keyed = KEYED.matcher(owner).matches()
-                && OVERWRITES.contains(name)
-                && type.parameterCount() == (name.equals("put") ? 2 : 1)
-                && !type.parameterType(0).isPrimitive();
-        if (keyed || (ATOMIC.matcher(owner).matches() && SETTERS.contains(name))) {
-            int[] slots = site.storeArguments(type);
-            site.code.dup();
-            if (keyed) {
-                site.code.aload(slots[0]);
-            } else {
-                site.code.loadConstant("value");
-            }
-            site.hook("writing");
-            site.loadArguments(type, slots);
         }
     }
 
@@ -168,12 +147,8 @@ final class SignalSites {
             site.code.dup2();
             site.hook("storing");
         }
-        if ((isVolatile || locks) && access.opcode() == Opcode.PUTFIELD) {
-            TypeKind kind = TypeKind.from(access.typeSymbol());
-            int value = site.newLocal(kind);
-            site.code.storeLocal(kind, value).dup().loadConstant(field.name());
-            site.hook("writing");
-            site.code.loadLocal(kind, value);
+        if (access.opcode() == Opcode.PUTFIELD) {
+            stores.field(index, field);
         }
         if (isVolatile) {
             site.code.aconst_null();

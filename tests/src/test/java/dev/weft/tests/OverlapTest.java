@@ -13,8 +13,12 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +31,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** Changes made without the monitor to the very array or collection that its holder is changing. */
@@ -489,5 +497,249 @@ class OverlapTest {
         order.cancel();
         undo(holder, pause);
         assertThat(order.show()).isEqualTo("true 0 true[a]{}null");
+    }
+
+    static final class Flag {
+        boolean up;
+
+        void raise() {
+            up = true;
+        }
+    }
+
+    @Shared
+    static class Board {
+        private final boolean[] marks = new boolean[4];
+        private final long[] filled = {1, 1};
+        private final String[] copied = new String[2];
+        private final AtomicIntegerArray atomics = new AtomicIntegerArray(2);
+        private final List<String> slots = Collections.synchronizedList(new ArrayList<>(List.of("a", "b")));
+        private final Queue<String> waiting = new ArrayDeque<>(List.of("a", "b"));
+        private final Set<String> cleared = new TreeSet<>(Set.of("a"));
+        private final Map<String, Integer> loaded = new TreeMap<>();
+        private final Flag flag = new Flag();
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            write();
+            marks[3] = true;
+            copied[0] = "held";
+            atomics.set(0, 9);
+            slots.set(0, "held");
+            waiting.add("held");
+            loaded.put("held", 9);
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        void write() {
+            for (int i = 0; i < 2; i++) {
+                marks[i] = true;
+            }
+            Arrays.fill(filled, 7);
+            System.arraycopy(new String[] {"x"}, 0, copied, 1, 1);
+            atomics.set(1, 7);
+            slots.set(1, "x");
+            waiting.remove("a");
+            cleared.clear();
+            loaded.putAll(Map.of("x", 7));
+            flag.raise();
+        }
+
+        synchronized String show() {
+            return Arrays.deepToString(
+                    new Object[] {marks, filled, copied, atomics, slots, waiting, cleared, loaded, flag.up, spoiler});
+        }
+    }
+
+    @Test
+    void thoseThatRepeatTheHoldersInArraysAndListsStay() throws Exception {
+        Board board = Weft.get(Board.class, "board");
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> {
+            board.hold(pause);
+            return null;
+        });
+        pause.awaitCount(1);
+        board.write();
+        undo(holder, pause);
+        assertThat(board.show())
+                .isEqualTo(
+                        "[[true, true, false, false], [7, 7], [null, x], [0, 7], [a, x], [b], [], {x=7}, true, null]");
+    }
+
+    static final class Ring {
+        final String[] slots = new String[3];
+        int end;
+    }
+
+    @Shared
+    static class Sorter {
+        private final Map<String, Queue<String>> concurrent = new ConcurrentHashMap<>();
+        private final Map<String, List<String>> plain = new TreeMap<>();
+        private final Ring ring = new Ring();
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            toConcurrent("held");
+            toPlain("held");
+            toRing("held");
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        void toConcurrent(String item) {
+            concurrent
+                    .computeIfAbsent("new", _ -> new ConcurrentLinkedQueue<>())
+                    .add(item);
+        }
+
+        void toPlain(String item) {
+            plain.computeIfAbsent("new", _ -> new ArrayList<>()).add(item);
+        }
+
+        void toRing(String item) {
+            ring.slots[ring.end++] = item;
+        }
+
+        synchronized String show() {
+            return concurrent + " " + plain + " " + Arrays.toString(ring.slots) + ring.end + spoiler;
+        }
+    }
+
+    @Test
+    void oneThatBuildsOnTheHoldersIsKeptWithItOrRefused() throws Exception {
+        Sorter sorter = Weft.get(Sorter.class, "sorter");
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> {
+            sorter.hold(pause);
+            return null;
+        });
+        pause.awaitCount(1);
+        sorter.toConcurrent("free");
+        assertThatThrownBy(() -> sorter.toPlain("free"))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Sorter.plain");
+        assertThatThrownBy(() -> sorter.toRing("free"))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Sorter.ring");
+        undo(holder, pause);
+        assertThat(sorter.show()).isEqualTo("{new=[held, free]} {} [null, null, null]0null");
+    }
+
+    @Shared
+    static class Mixed {
+        private int count;
+        private volatile String label = "saved";
+        private final AtomicInteger atomic = new AtomicInteger();
+        private final Map<String, Integer> concurrent = new ConcurrentHashMap<>();
+        private final List<Object> items = new ArrayList<>();
+        private final Flag flag = new Flag();
+
+        synchronized void spoilInAMethod(Box other) {
+            spoil(other);
+        }
+
+        void spoilInABlock(Box other) {
+            synchronized (this) {
+                spoil(other);
+            }
+        }
+
+        @SuppressWarnings("WaitNotInLoop")
+        synchronized void spoilAndWait(Box other) throws InterruptedException {
+            spoil(other);
+            wait(1);
+        }
+
+        private void spoil(Box other) {
+            count++;
+            label = "spoilt";
+            atomic.incrementAndGet();
+            concurrent.put("spoilt", 1);
+            flag.raise();
+            other.add(1);
+            items.add(new ThreadLocal<>());
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized String show() {
+            return count + label + atomic + concurrent + items + flag.up;
+        }
+    }
+
+    @Test
+    void aRefusedReleaseKeepsNoneOfItsWrites() throws Exception {
+        Mixed mixed = Weft.get(Mixed.class, "mixed");
+        Box other = Box.fresh();
+        String saved = mixed.show();
+        List<ThrowingCallable> releases = List.of(
+                () -> mixed.spoilInAMethod(other),
+                () -> mixed.spoilInABlock(other),
+                () -> mixed.spoilAndWait(other),
+                () -> {
+                    synchronized (mixed) {
+                        mixed.spoil(other);
+                    }
+                });
+        for (ThrowingCallable release : releases) {
+            assertThatThrownBy(release).isInstanceOf(RefusedError.class).hasMessageContaining("items");
+            assertThat(mixed.show()).isEqualTo(saved);
+        }
+        Faults.kill(mixed.node());
+        assertThat(retrying(mixed::show)).isEqualTo(saved);
+    }
+
+    @Shared
+    static class Gauge {
+        private static final AtomicIntegerFieldUpdater<Gauge> UPDATED =
+                AtomicIntegerFieldUpdater.newUpdater(Gauge.class, "updated");
+
+        private volatile int updated;
+        private volatile int handled;
+        private volatile int swapped;
+        private volatile int held;
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            held = 1;
+            swapped = 1;
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        String reflect() throws ReflectiveOperationException {
+            UPDATED.incrementAndGet(this);
+            handle("handled").getAndAdd(this, 1);
+            boolean repeated = handle("swapped").compareAndSet(this, 1, 1);
+            boolean failed = handle("held").compareAndSet(this, 0, 2);
+            return repeated + " " + failed + " "
+                    + Gauge.class.getDeclaredField("held").get(this);
+        }
+
+        private static VarHandle handle(String field) throws ReflectiveOperationException {
+            return MethodHandles.lookup().findVarHandle(Gauge.class, field, int.class);
+        }
+
+        synchronized String show() {
+            return "" + updated + handled + swapped + held + spoiler;
+        }
+    }
+
+    @Test
+    void reflectionSavesOnlyTheFieldsThatItWrote() throws Exception {
+        Gauge gauge = Weft.get(Gauge.class, "gauge");
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> {
+            gauge.hold(pause);
+            return null;
+        });
+        pause.awaitCount(1);
+        assertThat(gauge.reflect()).isEqualTo("true false 1");
+        undo(holder, pause);
+        assertThat(gauge.show()).isEqualTo("1110null");
     }
 }

@@ -221,6 +221,7 @@ final class Bodies implements Application {
     private static byte[] noted(Object body, byte[] state) {
         Loose loose = Identity.require(body).loose;
         if (loose != null) {
+            loose.savedNanos = System.nanoTime();
             loose.saved = state;
         }
         return state;

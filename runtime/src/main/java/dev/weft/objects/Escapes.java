@@ -30,9 +30,7 @@ final class Escapes {
     private static final Logger LOG = LoggerFactory.getLogger(Escapes.class);
 
     final Search search;
-
-    /** The bodies that a static may lead into, until the {@link Sweeper} has walked it. */
-    final Map<Loose, Identity> suspects = new ConcurrentHashMap<>();
+    final Suspects suspects;
 
     private final ObjectSpace space;
     private final Values values;
@@ -70,6 +68,7 @@ final class Escapes {
         this.space = space;
         this.values = values;
         this.search = new Search(this, values);
+        this.suspects = new Suspects(space, this);
     }
 
     /** Whether any part is noted. */
@@ -88,7 +87,7 @@ final class Escapes {
         }
         boolean touched = frame.touched() != 0;
         if (frame.reach instanceof Reach reach) {
-            settle(identity, frame, reach, touched);
+            settle(identity, frame, reach, frame.hasHeldParts());
         }
         Loose loose = identity.loose;
         // Even a look may show the caller what another thread has changed.
@@ -112,6 +111,7 @@ final class Escapes {
 
     /** {@code giving} says that the code has had parts of the body's state in hand. */
     void settle(@Nullable Identity identity, @Nullable Frame frame, Reach reach, boolean giving) {
+        suspects.check(frame, reach); // first, since one that is cleared meanwhile has its parts noted
         search.run(giving && identity != null && identity.type.hasParts ? identity : null, frame, reach);
         if (any()) {
             // Copies, since saving runs application code, which may use more statics.
@@ -129,37 +129,21 @@ final class Escapes {
         if (whole && !route.reached.isEmpty()) {
             route.reached.owners().forEach(part -> check(part, frame));
         }
-        if (whole) {
-            checkSuspects(name, route, frame);
-        }
-    }
-
-    /** A static that has led into state before may well lead into the bodies that are still to be searched. */
-    private void checkSuspects(String name, StaticRoute route, @Nullable Frame frame) {
-        if (!suspects.isEmpty() && !(route.reached.isEmpty() && route.handed.isEmpty())) {
-            suspects.forEach((loose, suspect) -> {
-                if (loose.suspects.containsValue(name) && hasChanged(suspect)) {
-                    save(suspect, 0, frame, name);
-                }
-            });
-        }
     }
 
     /** Saves all that has changed outside calls. A change that cannot be saved is refused to a user of its static. */
     void checkAll(Set<String> usedStatics) {
+        try {
+            suspects.check(null, null);
+        } catch (RefusedError e) {
+            LOG.error("a change that was made outside any call could not be saved", e);
+        }
         for (Object value : parts.owners()) {
             Part part = parts.get(value);
             if (part != null && usedStatics.contains(part.route)) {
                 check(value, null);
             } else if (part != null) {
                 checkForAnother(value, part);
-            }
-        }
-        if (any()) {
-            try {
-                routes.forEach((name, route) -> checkSuspects(name, route, null));
-            } catch (RefusedError e) {
-                LOG.error("a change that was made outside any call could not be saved", e);
             }
         }
     }
@@ -177,26 +161,12 @@ final class Escapes {
         }
     }
 
-    private boolean hasChanged(Identity identity) {
+    boolean hasChanged(Identity identity) {
         try {
             return identity.body != null && !Arrays.equals(values.peek(body(identity)), identity.loosen().saved);
         } catch (RefusedError | RuntimeException _) {
             return false; // it is being changed, by a thread that will come here in its turn
         }
-    }
-
-    /** Leaves it to the sweeper to find whether the root leads into the body. */
-    void suspect(Identity identity, Object root, String route) {
-        Outsiders.any = true;
-        identity.loosen().suspects.put(root, route);
-        suspects.put(identity.loosen(), identity);
-        space.sweeper.keep(identity);
-    }
-
-    /** The sweeper has walked from some of the body's suspects. */
-    void examined(Identity identity) {
-        Loose loose = identity.loosen();
-        suspects.computeIfPresent(loose, (_, _) -> loose.suspects.isEmpty() ? null : identity);
     }
 
     StaticRoute route(String name) {
@@ -294,8 +264,7 @@ final class Escapes {
         identity.deleted = true;
         Loose loose = identity.loose;
         if (loose != null) {
-            loose.suspects.clear();
-            examined(identity);
+            suspects.forget(loose);
             for (Object value : loose.parts.toArray()) {
                 Part part = parts.get(value);
                 if (part != null && part.rival == null) {

@@ -13,14 +13,19 @@ final class Loose {
     /** The state as it was last encoded for a save. Null until then. */
     volatile byte @Nullable [] saved;
 
+    volatile long savedNanos = System.nanoTime();
+
     /** The parts that statics lead to. */
     final Set<Object> parts = Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>(2)));
 
     /** Whether a copy of the body would cut a tie with outside code, so that it must stay in the heap. */
     volatile boolean tied;
 
-    /** Roots that may lead into the state, and that are left to the {@link Sweeper}; as in {@link Reach#roots}. */
+    /** Roots that may lead into the state, and that are left to {@link Suspects}; as in {@link Reach#roots}. */
     final Map<Object, String> suspects = Collections.synchronizedMap(new IdentityHashMap<>(2));
+
+    /** Whether it has had such a root since the sweeper last visited it. */
+    volatile boolean suspected;
 
     /** Its {@link Tasks} that are running. */
     final AtomicInteger running = new AtomicInteger();

@@ -93,7 +93,7 @@ final class Outsiders {
     /** At the end of a task, for which another thread may be waiting. */
     static void checkNoted() {
         ObjectSpace space = ObjectSpace.installed();
-        if (space != null && space.escapes.any() && space.threads.frame() == null) {
+        if (space != null && (space.escapes.any() || space.escapes.suspects.any()) && space.threads.frame() == null) {
             guarded(() -> space.escapes.checkAll(OWN.get().statics));
         }
     }

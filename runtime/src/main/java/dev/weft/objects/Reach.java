@@ -21,6 +21,8 @@ final class Reach {
         }
     };
 
+    final long startNanos = System.nanoTime();
+
     /** Values of statics, with the statics' names. */
     final IdentityHashMap<Object, String> roots = new IdentityHashMap<>(2);
 

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the parts of state that have escaped, for {@link Escapes}: it walks the heap from each static that a call or a
  * task has used. What the code put in a container counts as still there, since another thread may have taken it out
- * already. A static that is beyond its {@link WalkBudget} is left to the {@link Sweeper}, unless it is the application's own and
- * the call is the first of its sort to use it.
+ * already. A static that is beyond its {@link WalkBudget} makes the body one of the {@link Suspects}.
  */
 final class Search {
     /** How far a value that was handed over, and the container that took it, are looked for whatever the budget. */
@@ -50,9 +49,6 @@ final class Search {
             String route = root.getValue();
             WalkBudget budget = escapes.route(route).budget;
             int limit = Math.max(budget.allowance(), carried.isEmpty() ? 0 : HAND_OVER_STEPS);
-            if (giver != null && frame != null && isNewToOwnStatic(giver, frame, route)) {
-                limit = Integer.MAX_VALUE;
-            }
             boolean whole = reach.routes.getOrDefault(route, true);
             int steps = limit == 0 ? 1 : scan(root.getKey(), route, whole, limit, frame, own, carried);
             budget.spend(steps);
@@ -60,7 +56,7 @@ final class Search {
                 unfinished = route;
                 reach.routes.put(route, true);
                 if (giver != null) {
-                    escapes.suspect(giver, root.getKey(), route);
+                    escapes.suspects.add(giver, root.getKey(), route);
                 }
             }
         }
@@ -70,13 +66,6 @@ final class Search {
                         left.getKey(), left.getValue(), Objects.requireNonNullElse(unfinished, SOME_QUEUE), frame, own);
             }
         }
-    }
-
-    /** Libraries have many large statics, and a cold node has no time to walk them all for each method. */
-    private boolean isNewToOwnStatic(Identity giver, Frame frame, String route) {
-        return escapes.route(route).isFirstUse(giver.type.type, frame.touched())
-                && route.startsWith(
-                        "the static " + giver.type.type.getPackageName().replaceFirst("^(\\w+\\.\\w+).*", "$1"));
     }
 
     /** The giver's parts, which are listed only if someone asks. */

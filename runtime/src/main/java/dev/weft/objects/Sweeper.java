@@ -6,10 +6,11 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +32,7 @@ final class Sweeper {
     private final Values values;
     private final Queue<WeakReference<Identity>> bodies = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean started = new AtomicBoolean();
-
-    /** Bodies that a root may lead into. */
-    private record Suspicion(String route, List<Identity> bodies) {}
+    private final Semaphore hurried = new Semaphore(0);
 
     Sweeper(ObjectSpace space, Values values) {
         this.space = space;
@@ -54,16 +53,20 @@ final class Sweeper {
         }
     }
 
+    /** Has the walk for the suspects done without a rest. */
+    void hurry() {
+        if (hurried.availablePermits() == 0) {
+            hurried.release();
+        }
+    }
+
     private void run() {
         Duration rest = Duration.ZERO;
         while (ObjectSpace.installed() == space) {
-            try {
-                Thread.sleep(SHORTEST_REST.plus(rest));
-            } catch (InterruptedException _) {
-                // The runtime wakes a thread that has failed, and this one goes on under a new ID.
-            }
+            rest(System.nanoTime() + SHORTEST_REST.plus(rest).toNanos());
             List<Identity> due = new ArrayList<>();
             long start = System.nanoTime();
+            attempt(space.escapes.suspects::walk);
             attempt(() -> look(due));
             rest = Duration.ofNanos(System.nanoTime() - start).multipliedBy(REST_FACTOR);
             for (Identity identity : due) {
@@ -72,8 +75,20 @@ final class Sweeper {
         }
     }
 
+    private void rest(long untilNanos) {
+        Suspects suspects = space.escapes.suspects;
+        try {
+            for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {
+                if (hurried.tryAcquire(left, TimeUnit.NANOSECONDS) && suspects.isWalkDue()) {
+                    attempt(suspects::walk);
+                }
+            }
+        } catch (InterruptedException _) {
+            // The runtime wakes a thread that has failed, and this one goes on under a new ID.
+        }
+    }
+
     private void look(List<Identity> due) {
-        IdentityHashMap<Object, Suspicion> suspicions = new IdentityHashMap<>();
         for (int left = bodies.size(); left > 0; left--) {
             WeakReference<Identity> entry = bodies.remove();
             Identity identity = entry.get();
@@ -89,19 +104,14 @@ final class Sweeper {
             if (identity.mustStay()) {
                 keep(identity);
             }
-            synchronized (loose.suspects) {
-                loose.suspects.forEach((root, route) -> suspicions
-                        .computeIfAbsent(root, _ -> new Suspicion(route, new ArrayList<>()))
-                        .bodies
-                        .add(identity));
-            }
-            // A suspect is visited in any case, which lets it leave the heap.
+            // One that is no longer a suspect is visited in any case, which lets it leave the heap.
+            boolean cleared = loose.suspected && loose.suspects.isEmpty();
             byte[] state = encode(identity);
-            if (state != null && (!loose.suspects.isEmpty() || hasChanged(state, loose))) {
+            if (state != null && (cleared || hasChanged(state, loose))) {
+                loose.suspected = !loose.suspects.isEmpty();
                 due.add(identity);
             }
         }
-        suspicions.forEach((root, suspicion) -> attempt(() -> examine(root, suspicion)));
     }
 
     /** A thread outside any frame cannot be stopped for a snapshot, so the change must have come to rest. */
@@ -119,29 +129,6 @@ final class Sweeper {
             return values.peek(Escapes.body(identity));
         } catch (RuntimeException | Error _) {
             return null; // it is being changed, or else the object's next release is refused
-        }
-    }
-
-    /** Suspicions are cleared before the walk, so that a newer one stays. A stand-in keeps the bodies in the heap. */
-    private void examine(Object root, Suspicion suspicion) {
-        IdentityHashMap<Object, List<Identity>> owners = new IdentityHashMap<>();
-        Object keeper = new Object();
-        for (Identity identity : suspicion.bodies) {
-            identity.loosen().suspects.put(keeper, suspicion.route);
-            identity.loosen().suspects.remove(root);
-        }
-        try {
-            for (Identity identity : suspicion.bodies) {
-                for (Object part : space.escapes.partsOf(identity)) {
-                    owners.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(identity);
-                }
-            }
-            space.escapes.search.scanAll(root, suspicion.route, owners::get);
-        } finally {
-            for (Identity identity : suspicion.bodies) {
-                identity.loosen().suspects.remove(keeper);
-                space.escapes.examined(identity);
-            }
         }
     }
 

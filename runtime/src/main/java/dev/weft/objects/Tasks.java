@@ -202,7 +202,7 @@ final class Tasks {
         }
         if (!errand.call.hasTakenBack()) {
             // The call's own last save covers the body, and a constructor may be waiting for its task.
-            run.reach.roots.forEach((root, route) -> space.escapes.suspect(errand.giver, root, route));
+            run.reach.roots.forEach((root, route) -> space.escapes.suspects.add(errand.giver, root, route));
             return;
         }
         boolean alone = errand.giver.loosen().running.get() == own;

@@ -155,6 +155,11 @@ public final class Frame {
         return doubted ? Saves.ALL : marked();
     }
 
+    /** Whether the call may have had a mutable part in hand. Counters and arrays of primitives give it none. */
+    public boolean hasHeldParts() {
+        return doubted || (reached | aliased) != 0;
+    }
+
     long marked() {
         return written | changed() | aliased;
     }

@@ -3,15 +3,18 @@ package dev.weft.tests;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Promises;
 import java.beans.PropertyChangeSupport;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -138,6 +141,17 @@ class EscapeTest {
 
         void fromACrowd() {
             adopted = Crowd.ALL.find("7");
+        }
+
+        /** The calls before the one that takes a list look no different. */
+        void maybeFromACrowd(boolean takes) {
+            List<String> found = Crowd.ALL.find("7");
+            adopted = takes ? found : new ArrayList<>(found);
+        }
+
+        synchronized void addAndStay(Box pause) throws InterruptedException {
+            lines.add("held");
+            pause.awaitCount(pause.add(1) + 1);
         }
 
         void toACallback() {
@@ -322,5 +336,64 @@ class EscapeTest {
                     return other.call(() -> Crowd.ALL.find("7").add("line"));
                 },
                 "[line] 0");
+    }
+
+    @Test
+    void aCallChangesWhatALaterCallTookFromALargeStatic() throws Exception {
+        Log log = log();
+        Box other = Weft.get(Box.class, key + "2");
+        log.maybeFromACrowd(false);
+        assertOutlivesAHaltAfter(
+                () -> {
+                    log.maybeFromACrowd(true);
+                    return other.call(() -> Crowd.ALL.find("7").add("line"));
+                },
+                "[line] 0");
+    }
+
+    @Test
+    void aWorkerChangesWhatALaterCallTookFromALargeStatic() throws Exception {
+        Log log = log();
+        beside(() -> work(() -> {
+            Node.GO.await();
+            Crowd.ALL.find("7").add("line");
+            return Node.DONE.complete(true);
+        }));
+        log.maybeFromACrowd(false);
+        assertOutlivesAHaltAfter(
+                () -> {
+                    log.maybeFromACrowd(true);
+                    return goAndAwaitTheFuture();
+                },
+                "[line] 0");
+    }
+
+    @Test
+    void aHolderOfAnEscapedPartDelaysNoOtherThreadsSignal() throws Exception {
+        Log log = log();
+        Box box = Weft.get(Box.class, key);
+        Box pause = Box.fresh();
+        log.toARegistry();
+        box.call(EscapeTest::timeASignal);
+        for (int hold = 0; hold < 3; hold++) {
+            LogicalThread<?> holder = Weft.start(() -> {
+                log.addAndStay(pause);
+                return null;
+            });
+            pause.awaitCount(2 * hold + 1);
+            assertThat(box.call(EscapeTest::timeASignal)).isLessThan(Promises.INTERRUPT_LIMIT);
+            pause.add(1);
+            holder.join();
+        }
+        Faults.kill(box.node());
+        assertThat(retrying(log::read)).isEqualTo("[held, held, held] 0");
+    }
+
+    private static Duration timeASignal() {
+        long start = System.nanoTime();
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        work(() -> done.complete(true));
+        done.join();
+        return Promises.since(start);
     }
 }

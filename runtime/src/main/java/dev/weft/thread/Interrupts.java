@@ -90,6 +90,15 @@ final class Interrupts {
         return sent.done;
     }
 
+    /**
+     * Sends an interrupt after the head, for a strand whose Java thread has got it. The strand has its copy at once:
+     * {@code Thread.interrupt()} has returned, so the head must not come back and go on without it.
+     */
+    void follow(Strand strand) {
+        var _ = send(strand.id); // nobody waits for it
+        offer(strand, new Interrupt(strand.id, site.self, lastNumber));
+    }
+
     void receive(Interrupt interrupt, boolean broadcast) {
         Strand strand = site.strands.get(interrupt.thread());
         if (strand != null) {

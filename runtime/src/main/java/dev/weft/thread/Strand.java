@@ -258,7 +258,7 @@ final class Strand implements Loop.Gate {
             if (head || death != null) {
                 interrupted = true;
             } else {
-                var _ = site.interrupts.send(id); // nobody waits for it
+                site.interrupts.follow(this);
             }
         }
     }

@@ -130,6 +130,23 @@ public final class Interrupts {
     }
 
     /** {@code Thread.interrupt()} returns before the head has the status, which is a listed difference. */
+    /** The pool clears the status between tasks, so an interrupt must not come home after its call. */
+    public static Object cancellingAFutureSparesTheNextTask(Run run) throws Exception {
+        List<Box> chain = chain(run);
+        int strays = 0;
+        try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
+            for (int i = 0; i < 400; i++) {
+                Future<?> cancelled = pool.submit(() -> Box.through(chain.subList(0, 2), () -> 1));
+                LockSupport.parkNanos(i * 3_000L);
+                cancelled.cancel(true);
+                strays += pool.submit(() -> chain.getFirst().count() + (Thread.interrupted() ? 1 : 0))
+                        .get()
+                        .intValue();
+            }
+        }
+        return strays;
+    }
+
     public static Object anOrdinaryThreadThatQueuesGetsItsInterrupt(Run run) throws Exception {
         Box held = run.box(0);
         Box arrivals = run.box(1);

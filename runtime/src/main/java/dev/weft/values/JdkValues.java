@@ -42,13 +42,13 @@ final class JdkValues {
                         (v, w) -> primitive.write(w.out, Primitive.bits(v)),
                         (in, r) -> primitive.box(primitive.read(in)));
             }
-            case "java.math.BigInteger" -> value(name, JdkValues::write, (in, r) -> new BigInteger(in.bytes()));
+            case "java.math.BigInteger" -> value(name, JdkValues::write, (in, r) -> integer(in.bytes()));
             case "java.math.BigDecimal" ->
                 value(
                         name,
                         (BigDecimal v, GraphWriter w) ->
                                 write(v.unscaledValue(), w).i32(v.scale()),
-                        (in, r) -> new BigDecimal(new BigInteger(in.bytes()), in.i32()));
+                        (in, r) -> decimal(integer(in.bytes()), in.i32()));
             case "java.math.MathContext" ->
                 JdkValues.<java.math.MathContext>text(name, Object::toString, java.math.MathContext::new);
             case "java.util.UUID" ->
@@ -173,6 +173,18 @@ final class JdkValues {
                     seed.setBits(v, in.i64());
                     gamma.setBits(v, in.i64());
                 });
+    }
+
+    /** {@code valueOf} gives the constants themselves, which a compare-and-set may expect. */
+    private static BigInteger integer(byte[] bytes) {
+        BigInteger value = new BigInteger(bytes);
+        return bytes.length == 1 ? BigInteger.valueOf(value.longValue()) : value;
+    }
+
+    private static BigDecimal decimal(BigInteger unscaled, int scale) {
+        return unscaled.bitLength() < Long.SIZE
+                ? BigDecimal.valueOf(unscaled.longValue(), scale)
+                : new BigDecimal(unscaled, scale);
     }
 
     private static Out write(BigInteger value, GraphWriter writer) {

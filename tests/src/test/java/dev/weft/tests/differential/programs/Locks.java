@@ -4,6 +4,8 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -359,6 +361,22 @@ public final class Locks {
         Run.together(6, free::push);
         return List.of(
                 free.height(), free.pass(null, run.box(1)), free.pass(run.box(2), null), free.pass(run.box(1), null));
+    }
+
+    @Shared
+    static class Sums {
+        private final AtomicReference<BigDecimal> decimal = new AtomicReference<>(BigDecimal.ZERO);
+        private final AtomicReference<BigInteger> integer = new AtomicReference<>(BigInteger.ONE);
+
+        List<Boolean> swap() {
+            return List.of(
+                    decimal.compareAndSet(BigDecimal.ZERO, BigDecimal.ZERO),
+                    integer.compareAndSet(BigInteger.ONE, BigInteger.ONE));
+        }
+    }
+
+    public static Object compareAndSetOnNumericConstants(Run run) {
+        return run.get(Sums.class).swap();
     }
 
     public static Object compareAndSetOnStringLiterals(Run run) {

@@ -218,7 +218,8 @@ final class UnlockedWrites {
             unsure = site.app.differing(body, base, changed | (both & overlap.unsure(cell)));
             state = saveFields(body, base, frame.written, (frame.marked() & ~contested) | whole);
         }
-        overlap.setUnsure(cell, unsure, frame.changed());
+        // What has changed while the holder stood still is this frame's doing, even by way of an old local variable.
+        overlap.setUnsure(cell, unsure, exact ? unsure : frame.changed());
         overlap.before = null;
         frame.alias(unsure);
         return state;

@@ -104,6 +104,13 @@ class OverlapTest {
             alias.add("free");
         }
 
+        void prependAfterAPause(String gate) throws InterruptedException {
+            List<Object> alias = items;
+            Gates.named(gate + " reached").countDown();
+            Gates.named(gate).await();
+            alias.addFirst("first");
+        }
+
         void pauseAndAdd(String gate) throws InterruptedException {
             Gates.named(gate + " reached").countDown();
             Gates.named(gate).await();
@@ -222,6 +229,21 @@ class OverlapTest {
                 .hasMessageContainingAll("Shelf.items", "without the monitor", "synchronized");
         undo(holder, pause);
         assertThat(shelf.show()).isEqualTo("[0, 0][old]" + UNTOUCHED);
+    }
+
+    @Test
+    void soIsOneThroughAnOldLocalVariable() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> writer = start(() -> {
+            shelf.prependAfterAPause("old");
+            return null;
+        });
+        shelf.await("old");
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        shelf.open("old");
+        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        undo(holder, pause);
     }
 
     @Test

@@ -51,6 +51,9 @@ public final class Frame {
     /** It runs a lambda or inner object of the body for another thread, and is no call. */
     boolean visiting;
 
+    /** How many other objects its thread is the saver of, in operations that it has asked for; see {@link Snapshots}. */
+    int savesElsewhere;
+
     /** The cell's other frames. */
     @Nullable
     Frame previous;

@@ -3,9 +3,15 @@ package dev.weft.thread;
 import dev.weft.loop.Attention;
 import dev.weft.loop.Loop;
 import java.util.ConcurrentModificationException;
+import java.util.Objects;
 import java.util.function.Supplier;
 
-/** Reads and restores an object's whole state while no other thread runs in it. */
+/**
+ * Reads and restores an object's whole state while no other thread runs in it.
+ *
+ * <p>A release comes after its frame, so a saver's innermost frame may be in another object. It does not run there until
+ * it has finished, and waits for nothing there. Otherwise two savers, each inside the other's object, would wait for ever.
+ */
 final class Snapshots {
     /** How long to wait for a thread that is in library code, which has no polls. */
     private static final long FREEZE_NANOS = 50 * Limits.MILLI;
@@ -21,13 +27,22 @@ final class Snapshots {
         }
         cell.saver = strand;
         cell.frozenBy = strand;
+        countIfElsewhere(strand, cell, 1);
         return true;
     }
 
     static void unclaim(Cell cell) {
+        countIfElsewhere(Objects.requireNonNull(cell.saver), cell, -1);
         cell.saver = null;
         cell.frozenBy = null;
         cell.wakeSleepers();
+    }
+
+    private static void countIfElsewhere(Strand saver, Cell cell, int change) {
+        if (saver.frame != null && saver.frame.cell != cell) {
+            saver.frame.savesElsewhere += change;
+            saver.updateActivity();
+        }
     }
 
     /** Runs the work, for the saver, once every other thread in the object is off its carrier. */

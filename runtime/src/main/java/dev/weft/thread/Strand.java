@@ -157,7 +157,7 @@ final class Strand implements Loop.Gate {
 
     volatile @Nullable Death death;
 
-    /** The cell whose code the strand may be running: that of its innermost frame, unless it is blocked. */
+    /** The cell whose code the strand may be running: that of its innermost frame, unless it is blocked or saves another. */
     volatile @Nullable Cell activeIn;
 
     @Nullable
@@ -196,7 +196,7 @@ final class Strand implements Loop.Gate {
     private boolean mayRun() {
         checkAlive();
         if (site.membership.leased()) {
-            return frame == null || site.causality.meet(this, frame.cell);
+            return frame == null || frame.savesElsewhere > 0 || site.causality.meet(this, frame.cell);
         }
         site.trouble.holdsUp(this);
         site.stall(this);
@@ -210,6 +210,7 @@ final class Strand implements Loop.Gate {
                 : deps != frame.cell.seen || (frame.cell.exposed && (!deps.isEmpty() || frame.cell.borrowed))) {
             await(() -> frame != null || site.causality.settle(this));
         }
+        keepOut(); // a saver may have begun while the strand was in another object
     }
 
     /** As {@link #await}, whether or not the thread is alive and the lease runs. */
@@ -226,10 +227,16 @@ final class Strand implements Loop.Gate {
 
     private boolean tryStep(BooleanSupplier step, boolean alive) {
         boolean done = tryLocked(step, alive);
-        while (done && mustKeepOut()) {
-            Thread.yield();
+        if (done) {
+            keepOut();
         }
         return done;
+    }
+
+    private void keepOut() {
+        while (mustKeepOut()) {
+            Thread.yield();
+        }
     }
 
     private boolean tryLocked(BooleanSupplier step, boolean alive) {
@@ -397,9 +404,9 @@ final class Strand implements Loop.Gate {
         updateActivity();
     }
 
-    private void updateActivity() {
+    void updateActivity() {
         Cell before = activeIn;
-        Cell now = blocked || frame == null ? null : frame.cell;
+        Cell now = blocked || frame == null || frame.savesElsewhere > 0 ? null : frame.cell;
         if (before != now) {
             if (before != null) {
                 before.deactivate(this);

@@ -2,6 +2,7 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weft.Session;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -12,7 +13,12 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A user's own JVM, with no Weft on its class path but the API, and no option but the agent. */
 class EmbeddedTest {
@@ -46,15 +52,51 @@ class EmbeddedTest {
         }
     }
 
+    record Line(String item, int count) {}
+
+    @Shared
+    static class Cart {
+        private final List<Line> lines = new ArrayList<>();
+
+        synchronized void add(Line line) {
+            lines.add(line);
+        }
+
+        public synchronized List<Line> getLines() {
+            return lines;
+        }
+    }
+
+    static final class JsonClient {
+        private JsonClient() {}
+
+        public static void main(String[] args) {
+            JsonMapper mapper = new JsonMapper();
+            try (Session _ = Weft.connect(Path.of(args[0]))) {
+                Cart cart = Weft.get(Cart.class, "json");
+                cart.add(mapper.readValue("{\"item\":\"rope\",\"count\":2}", Line.class));
+                LoggerFactory.getLogger(JsonClient.class).info("added to {}", cart);
+                System.out.println(mapper.writeValueAsString(cart));
+            }
+        }
+    }
+
     private static Command client(boolean withAgent, String... args) throws Exception {
-        Path api = Path.of(
-                Weft.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        return client(withAgent, Client.class, List.of(), args);
+    }
+
+    /** Each of the libraries is named by one of its classes. */
+    private static Command client(boolean withAgent, Class<?> main, List<Class<?>> libraries, String... args)
+            throws Exception {
+        String classPath = Stream.concat(Stream.of(main, Weft.class), libraries.stream())
+                .map(type -> TestCluster.locationOf(type).toString())
+                .collect(Collectors.joining(File.pathSeparator));
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         if (withAgent) {
             command.add("-javaagent:" + Installation.current().app("weft-agent"));
         }
-        command.addAll(List.of("-cp", TestCluster.APP + File.pathSeparator + api, Client.class.getName()));
+        command.addAll(List.of("-cp", classPath, main.getName()));
         command.addAll(List.of(args));
         return Command.start(new ProcessBuilder(command));
     }
@@ -64,6 +106,15 @@ class EmbeddedTest {
         try (TestCluster cluster = TestCluster.start("embedded", 3);
                 Command client = client(true, cluster.dir().toString())) {
             assertThat(client.awaitSuccess()).containsSubsequence("balance 11 true", "balance 22 true");
+        }
+    }
+
+    @Test
+    void runsBesideJacksonAndSlf4j() throws Exception {
+        List<Class<?>> libraries = List.of(JsonMapper.class, JsonParser.class, JsonProperty.class, LoggerFactory.class);
+        try (TestCluster cluster = TestCluster.start("embedded", 3);
+                Command client = client(true, JsonClient.class, libraries, cluster.dir().toString())) {
+            assertThat(client.awaitSuccess()).contains("{\"lines\":[{\"item\":\"rope\",\"count\":2}]}");
         }
     }
 

@@ -147,7 +147,7 @@ public final class TestCluster implements AutoCloseable {
         return "";
     }
 
-    private static Path locationOf(Class<?> type) {
+    public static Path locationOf(Class<?> type) {
         try {
             return Path.of(
                     type.getProtectionDomain().getCodeSource().getLocation().toURI());

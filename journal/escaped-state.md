@@ -23,6 +23,19 @@ with a static counter, 680 ms with Jackson writing the list through a static map
 A first budget of 500,000 steps and 200,000 a second for each static cost a cold node 1 s of CPU over 3,000 calls that
 used Spring, Caffeine, Guava and protobuf, so it was cut to 200,000 and 20,000.
 
+**Large statics.** Leaving them to the sweep lost a change if the node crashed before the sweep had found the first escape.
+A full walk at each method's first use missed a method that lets a part escape only sometimes. Waiting for a walk before
+each return would add one to every call. So users of statics compare the bodies that are still to be searched, and the walk
+comes as soon as the comparing has cost as much. 32,000 calls from 64 threads on 1,000 objects, three nodes on four shared
+cores, two warm runs each:
+
+| Each call changes a list and uses | Sweep alone | Comparing |
+| --- | --- | --- |
+| No static | 3.5, 3.9 s | 4.4, 3.9 s |
+| A static map of 10,000 entries | 3.7, 3.8 s | 5.8, 5.9 s |
+| One of 300,000 | 2.8, 4.1 s | 7.1, 4.2 s |
+| One of 10,000, and calls another object under its monitor | 5.7, 5.1 s | 14.1, 11.3 s |
+
 **Wrong at first.** A sweep saved every field that the monitor's holder had not marked. That saves an unreleased write
 if two fields lead to one part, so a save that knows no field now stands back while there are such writes. And a change
 after `Weft.delete` was refused, which failed a task that deletes its own object.

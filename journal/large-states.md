@@ -1,0 +1,25 @@
+# Revising a large state
+
+**Problem.** A release encodes the whole state, even for a change of one number. The time goes into hashing each object,
+to find what is shared, and into reading strings that have not changed.
+
+**Options.**
+
+- *Encode only the marked fields.* A large state is mostly one field, such as a map.
+- *A write barrier.* It costs all code, and cannot see into the JDK's collections.
+- *Compare with a tape of the last save.* Chosen. It still looks at every mutable object, so it trusts no marks, and it
+  gives the very bytes of a fresh encoding. The format does not change, and `RevisionTest` can compare the two.
+
+**Measured.** A `HashMap` from strings to objects with a string and an `int`, one of which changes before each save. CPU
+time of one save, the medians of seven rounds in two runs, on a loaded AMD EPYC guest:
+
+| Entries | State | Afresh | Revised |
+| --- | --- | --- | --- |
+| 1,000 | 24 KB | 64, 69 µs | 36, 39 µs |
+| 10,000 | 258 KB | 803, 835 µs | 366, 393 µs |
+| 100,000 | 2.8 MB | 12.7, 19.9 ms | 6.4, 8.1 ms |
+
+That halves the cost, which still grows with the state. Many small objects remain the way to be fast.
+
+**Limits.** A tape costs memory, so only the last 8 bodies of over 16 KB have one, held softly. A revision gives up where
+an edit would renumber a shared object or a type, and a body whose revisions fail gets a tape less and less often.

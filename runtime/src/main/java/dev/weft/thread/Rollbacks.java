@@ -88,8 +88,7 @@ final class Rollbacks {
 
     private void freeMonitor(Strand strand, Cell cell) {
         if (needsUndoing(cell, cell.heldTouched)) {
-            long fields = cell.heldTouched;
-            Strand janitor = undo(cell, () -> fields, () -> {}, holder -> {
+            Strand janitor = undo(cell, () -> cell.heldTouched, () -> {}, holder -> {
                 if (holder.death == null) { // otherwise it is fenced in its turn
                     passOn(holder, cell);
                 }

@@ -222,7 +222,19 @@ final class UnlockedWrites {
         overlap.setUnsure(cell, unsure, exact ? unsure : frame.changed());
         overlap.before = null;
         frame.alias(unsure);
+        if (state != base && frame.hasHeldParts()) {
+            long related = frame.reached | frame.aliased | site.app.sharing(body, base, others);
+            followMovedParts(frame, body, state, related & ~others);
+        }
         return state;
+    }
+
+    /** A part that the holder has changed may now be only under one of these fields, which then counts as the holder's. */
+    private void followMovedParts(Frame frame, Object body, byte[] state, long fields) {
+        long unsaved = site.app.differing(body, state, fields);
+        try (var _ = site.loop.lock()) {
+            frame.cell.heldTouched |= frame.cell.holder == null ? 0 : unsaved;
+        }
     }
 
     /** Fields that share a part are saved together, or it might become two. */

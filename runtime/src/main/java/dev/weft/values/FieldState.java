@@ -94,6 +94,13 @@ final class FieldState {
         for (BodyField field : all) {
             partsOf(field).forEach(part -> users.merge(part, field.bit, (some, more) -> some | more));
         }
+        // A part that has moved from one field to another is in both.
+        Roster roster = kinds.references.roster(body, state);
+        List<Object> live = roster == null ? List.of() : roster.objects();
+        for (int i = 1; i < live.size(); i++) {
+            long earlier = users.getOrDefault(savedObjects.get(i), 0L);
+            users.computeIfPresent(live.get(i), (_, now) -> now | earlier);
+        }
         Set<Long> groups = new HashSet<>(users.values());
         long closure = fields;
         for (long known = 0; known != closure; ) {

@@ -113,7 +113,8 @@ class EmbeddedTest {
     void runsBesideJacksonAndSlf4j() throws Exception {
         List<Class<?>> libraries = List.of(JsonMapper.class, JsonParser.class, JsonProperty.class, LoggerFactory.class);
         try (TestCluster cluster = TestCluster.start("embedded", 3);
-                Command client = client(true, JsonClient.class, libraries, cluster.dir().toString())) {
+                Command client =
+                        client(true, JsonClient.class, libraries, cluster.dir().toString())) {
             assertThat(client.awaitSuccess()).contains("{\"lines\":[{\"item\":\"rope\",\"count\":2}]}");
         }
     }

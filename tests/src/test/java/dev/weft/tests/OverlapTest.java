@@ -764,4 +764,41 @@ class OverlapTest {
         undo(holder, pause);
         assertThat(gauge.show()).isEqualTo("1110null");
     }
+
+    @Shared
+    static class Yard {
+        private final Queue<Flag> waiting = new ConcurrentLinkedQueue<>(List.of(new Flag(), new Flag()));
+        private final Flag first = waiting.element();
+        private final Queue<Flag> done = new ConcurrentLinkedQueue<>();
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            waiting.forEach(Flag::raise);
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        void move() {
+            waiting.remove();
+            done.add(waiting.remove());
+        }
+
+        synchronized String show() {
+            return waiting.size() + " " + first.up + " " + done.element().up + " " + spoiler;
+        }
+    }
+
+    @Test
+    void theHoldersIsUndoneInAPartThatACallHasMoved() throws Exception {
+        Yard yard = Weft.get(Yard.class, "yard");
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> {
+            yard.hold(pause);
+            return null;
+        });
+        pause.awaitCount(1);
+        yard.move();
+        undo(holder, pause);
+        assertThat(yard.show()).isEqualTo("0 false false null");
+    }
 }

@@ -30,11 +30,12 @@ import org.junit.jupiter.api.Test;
 /**
  * A holder and calls without the monitor change one graph, which has cycles and shared lists. The
  * holder releases, is refused or dies, and then the object fails over. A plain copy of the graph says what must be left.
- * The environment variable OVERLAP_BATCHES makes the run longer.
+ * The environment variable OVERLAP_BATCHES, such as {@code 0-19}, chooses other batches of seeds.
  */
 @OnCluster(minutes = 30)
 class RandomOverlapTest {
-    private static final int BATCHES = Integer.parseInt(System.getenv().getOrDefault("OVERLAP_BATCHES", "1"));
+    private static final String[] BATCHES =
+            System.getenv().getOrDefault("OVERLAP_BATCHES", "1-1").split("-", 2);
     private static final int CASES = 300;
     private static final int HELD = 0;
     private static final int FREE = 1;
@@ -207,6 +208,10 @@ class RandomOverlapTest {
             return next;
         }
 
+        String node() {
+            return Weft.nodeName();
+        }
+
         synchronized void awaitTaker() throws InterruptedException {
             while (!wanted) {
                 wait();
@@ -252,9 +257,7 @@ class RandomOverlapTest {
                     holder.join(EVENTUALLY);
                     keepAll();
                 } else {
-                    feed.give(Feed.End.SPOIL);
-                    assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
-                    all.retainAll(kept);
+                    spoil();
                 }
                 if (random.nextBoolean()) {
                     check();
@@ -262,6 +265,12 @@ class RandomOverlapTest {
             }
             overlap();
             return this;
+        }
+
+        void spoil() throws InterruptedException {
+            feed.give(Feed.End.SPOIL);
+            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+            all.retainAll(kept);
         }
 
         private void keepAll() {
@@ -325,7 +334,7 @@ class RandomOverlapTest {
 
     @Test
     void theCallsChangesStayAndAnUndoneHoldersDoNot() throws Exception {
-        for (int batch = 0; batch < BATCHES; batch++) {
+        for (int batch = Integer.parseInt(BATCHES[0]); batch <= Integer.parseInt(BATCHES[1]); batch++) {
             String tag = "{" + batch + "}";
             List<Case> cases = new ArrayList<>();
             for (int first = batch * CASES; first < (batch + 1) * CASES; first += 10) {
@@ -333,9 +342,18 @@ class RandomOverlapTest {
                         .mapToObj(seed -> Weft.start(new Case(seed, tag)::play))
                         .toList()));
             }
-            String feeds = Weft.get(Box.class, tag).node();
-            Faults.kill(feeds);
+            // Feeds with a waiter stay behind if their shard moves, as it may after a restart.
+            String feeds = cases.getLast().feed.node();
+            List<Case> doomed = new ArrayList<>();
             for (Case each : cases) {
+                if (each.feed.node().equals(feeds)) {
+                    doomed.add(each);
+                } else {
+                    each.spoil();
+                }
+            }
+            Faults.kill(feeds);
+            for (Case each : doomed) {
                 assertThatThrownBy(() -> each.holder.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
                 if (each.seed % 2 == 0) {
                     each.check();

@@ -17,9 +17,32 @@ up to 256 MB that do not delay small ones, and a cost of tens of nanoseconds a m
   view that keeps changing and deliver nothing.
 - One 50 ms timer serves all links that await something, and stops when none does. A tick counts for at most 100 ms of
   silence, so a thawed process accuses nobody.
-- An unacknowledged message is probed after 250 ms, an unanswered call only after 750 ms: at scale nearly every pair has
-  a call outstanding. A connection is replaced 750 ms after its first unanswered probe, and a dial repeats its SYN every
-  250 ms at first, so TCP's back-off adds little to a partition.
+- An unacknowledged message is probed after 250 ms, an unanswered call only after 750 ms. A spare connection is dialled 750 ms
+  after the first unanswered probe, and a dial repeats its SYN every 250 ms at first, so TCP's back-off adds little to a
+  partition.
+
+## Among hundreds of members
+
+There a link carries a message every few seconds, so each acknowledgement and probe was a packet of its own, and nearly every
+pair has a call outstanding. `peak` on 400 nodes cost 155 to 200 packets a plan. Above 32 members:
+
+| rule | why |
+| --- | --- |
+| A message whose loss someone else would notice is not watched. Its acknowledgement rides on a later frame, or a sweep asks for it every 10 s | a call's answer already shows that it arrived |
+| An unanswered call is first probed after 1.5 s | at 2 s, an outage of 2.1 s could fail a thread |
+| A routine probe is no sign of trouble | as one, it added a message to every call |
+| A node that joins a serving cluster connects to the others, four at a time | a machine that came back among 100 spent 20 s on 1,500 handshakes while it took over shards, and 229 threads failed |
+
+With the first three, a trial on 400 nodes cost 59 to 80 packets a plan.
+
+## What went wrong
+
+- A silent connection was closed and dialled again. So a round trip above 0.9 s got a healthy peer evicted: its answer never
+  had time to come. The old connection now stays in use until the spare is open.
+- The test for "a serving cluster" was always true, so a new cluster's first nodes all connected to each other at once. No test
+  of 100 nodes noticed. The simulation of 4,000 ran out of 30 GB.
+- A peer that could not hear still sent its own probes, which counted as hearing from it. So its callers never noticed a cut
+  in one direction.
 
 ## Measured
 

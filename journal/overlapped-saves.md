@@ -30,9 +30,9 @@ One run each, 12 cores, 5 s windows, 2,000,000 objects, the two commits in turn 
 The second commit also has a change to the store's pages and the heap's flags, so the CPU columns are not the save design's
 alone.
 
-On nine real machines (`journal/scale.md`) the overlapped design held `hot` at 500 plans/s, and the other held no rate that was
-tried. A first round there put the price at 14 to 22% more CPU. With the two sets of machines swapped it was between 15% less
-and 6% more, so that round had mostly measured the machines.
+On nine real machines ([the figures](scale.md#the-two-ways-to-save-on-nine-machines)) the overlapped design held twice the rate
+of ac29bc2 on `plan` and on `hot`. A first round there put the price at 14 to 22% more CPU. With the two sets of machines
+swapped it was between 15% less and 6% more, so that round had mostly measured the machines.
 
 Past 32 nodes the questions about dependencies were most of the traffic (387 packets a plan on 100 nodes, 143 without), so there
 a thread waits for its saves before it leaves a node, and only the early hand-over remains.

@@ -50,27 +50,29 @@ at 0, 3,000 simulation seeds passed; the committed simulation's usual clusters a
 
 ## The two ways to save, on nine machines
 
-One node a machine, 100,000 objects, 6 s windows. *Held* is the same code, but for a release that waits for its save before
-it frees the lock. The two ran side by side on two sets of machines, and then swapped sets, with a later build (70f844c). A cell gives
-the first round and then the second.
+One node a machine and 100,000 objects. *Held* frees a lock only once its release is saved. The two commits ran in turn on the
+same machines, once each, with 8 s windows. CPU is that of all Weft's processes.
 
-| load | overlapped: p99 ms | CPU-s per 1,000 | kB a plan | held: p99 ms | CPU-s per 1,000 | kB a plan |
+| load | overlapped, f34a11c: p50, p99 ms | CPU-s per 1,000 | kB a plan | held, ac29bc2: p50, p99 ms | CPU-s per 1,000 | kB a plan |
 | --- | --- | --- | --- | --- | --- | --- |
-| `plan` 500 | 40; 60 | 7.8; 7.0 | 8.5; 8.7 | 71; 56 | 6.7; 6.6 | 7.0; 6.8 |
-| `plan` 2,000 | 120; 107 | 2.4; 2.2 | 6.2; 6.6 | 129; 118 | 2.1; 2.1 | 5.9; 5.9 |
-| `plan` 4,000 | 3,849; 4,002 done | 1.4; 1.1 | 5.1; 5.5 | 3,391; 3,436 done | 1.3; 1.3 | 5.2; 5.0 |
-| `hot` 500 | 46; 30 | 6.2; 5.5 | 9.2; 9.1 | 2,429; 845 | 5.1; 6.1 | 7.1; 7.1 |
-| `hot` 1,000 | 2,494; 87 | 3.8; 3.3 | 8.4; 8.4 | 739; 665 done | 3.7; 4.9 | 7.1; 7.2 |
-| `peak` 1,000 | 79; 92 | 5.0; 4.1 | 9.7; 9.9 | 99; 100 | 4.1; 4.8 | 9.2; 9.3 |
+| `plan` 2,000 | 15, 24 | 1.13 | 6.5 | 18, 39 | 1.67 | 6.7 |
+| `plan` 4,000 | 18, 33 | 0.62 | 5.4 | 29, 848 | 0.88 | 5.6 |
+| `plan` 8,000 | 25, 332 | 0.46 | 5.0 | 5,511 done | 0.68 | 5.1 |
+| `hot` 500 | 8, 15 | 3.60 | 9.5 | 15, 49 | 3.24 | 7.4 |
+| `hot` 1,000 | 9, 21 | 2.63 | 8.8 | 18, 7,123 | 2.44 | 7.5 |
+| `hot` 2,000 | 12, 4,223 | 1.70 | 8.1 | 1,134 done | 2.12 | 7.4 |
+| `peak` 2,000, for 35 s with a power cut | 27, 46 | 1.73 | 9.1 | 35, 1,489 | 2.64 | 9.5 |
 
-Overlapped saves held `hot` at 500 in both rounds, and `plan` at 500 in one. The other design held no rate that was tried.
-The two sets of machines differ in CPU per plan by about as much as the designs do.
-
-| a node is killed under `peak` at 1,000 | overlapped | held |
+| one machine loses power under that `peak` | overlapped | held |
 | --- | --- | --- |
-| slowest failure error | 6.8 s, which breaks P6; 2.8 s | 4.3 s; 2.7 s |
-| back to full rate | not within the window's 20 s; 5.6 s | not within 20 s; 21.6 s |
-| violations | 5; 1, an interrupt of 207 ms | 30; 16 |
+| slowest failure error | 2.6 s | 2.8 s |
+| back to full rate | 4.3 s | 18.7 s |
+| slowest interrupt; violations | 38 ms; 0 | 2,055 ms; 146 |
+
+Much besides the saves changed between those commits. An earlier pair differed only in whether a release waits for its save,
+and ran on two sets of machines that were then swapped (70f844c). There, overlapping cut p99 on `hot` at 500 from 2,429 and
+845 ms to 46 and 30, for 29% more bytes. On `plan` and `peak` the sets of machines differed in CPU by as much as the designs
+did.
 
 ## The second round
 

@@ -62,6 +62,7 @@ final class Bodies implements Application {
     @Override
     public Object construct(Frame frame) throws Throwable {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
+        identity.constructing = true;
         try {
             Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
             if (frame.reach != null) {
@@ -70,6 +71,7 @@ final class Bodies implements Application {
             }
             return body;
         } finally {
+            identity.constructing = false;
             identity.left();
         }
     }

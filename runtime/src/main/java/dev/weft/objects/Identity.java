@@ -27,6 +27,9 @@ public final class Identity {
     @Nullable
     Object body;
 
+    /** Whether its constructor is running. The first save follows it, and other threads cannot enter till then. */
+    volatile boolean constructing;
+
     /** Whether the runtime has said that this body is no longer the live one. */
     volatile boolean dropped;
 

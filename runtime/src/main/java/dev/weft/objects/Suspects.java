@@ -58,7 +58,7 @@ final class Suspects {
         all.forEach((loose, suspect) -> {
             if (frame != null && frame.body() == suspect.body) {
                 frame.doubt();
-            } else if (escapes.hasChanged(suspect) || mayBeOnItsWay(suspect, loose, reach)) {
+            } else if (!suspect.constructing && (escapes.hasChanged(suspect) || mayBeOnItsWay(suspect, loose, reach))) {
                 save(suspect);
             }
         });
@@ -125,7 +125,7 @@ final class Suspects {
             }
             escapes.search.scanAll(root, suspicion.route, owners::get);
             for (Identity identity : suspicion.bodies) {
-                if (!identity.loosen().parts.isEmpty() && escapes.hasChanged(identity)) {
+                if (!identity.constructing && !identity.loosen().parts.isEmpty() && escapes.hasChanged(identity)) {
                     escapes.save(identity, 0, null, suspicion.route);
                 }
             }

@@ -107,4 +107,22 @@ public final class Constructors {
     public static Object anArgumentIsMadeByAStageOfAFuture(Run run) {
         return run.get(FromAStage.class).lanes();
     }
+
+    @Shared
+    static class FilledByATask {
+        private final List<String> lanes = new ArrayList<>();
+
+        FilledByATask() throws InterruptedException {
+            List<String> alias = lanes;
+            Thread.ofPlatform().start(() -> alias.addAll(Settings.lanes())).join();
+        }
+
+        List<String> lanes() {
+            return lanes;
+        }
+    }
+
+    public static Object aJoinedTaskFillsAFieldFromAStatic(Run run) {
+        return run.get(FilledByATask.class).lanes();
+    }
 }

@@ -6,8 +6,8 @@ import dev.weft.check.CheckCommand;
 import dev.weft.config.ConfigException;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
-import dev.weft.member.CollectorPriority;
 import dev.weft.member.HeapKeeper;
+import dev.weft.member.JvmPriorities;
 import dev.weft.membership.AdminException;
 import dev.weft.model.Address;
 import java.util.List;
@@ -62,7 +62,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) throws Throwable {
-        CollectorPriority.lowerIfWanted();
+        JvmPriorities.lowerIfWanted();
         HeapKeeper.startIfWanted();
         CommandLine weft = commandLine(args);
         int code = weft.execute(args);

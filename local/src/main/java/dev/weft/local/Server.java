@@ -42,14 +42,18 @@ public final class Server {
         return "-XX:MaxRAMPercentage=" + Math.min(100, 100 * heap / memory);
     }
 
-    /**
-     * Options for a member of a local cluster with that many nodes. With under a quarter of a core each, the processes
-     * would take many minutes over the optimising compiler, and miss their time limits meanwhile, as they would while a
-     * collection has most of their share.
-     */
+    /** Options for a member of a local cluster with that many nodes. */
     public static List<String> crowdingOptions(int nodes) {
-        boolean crowded = nodes + OTHER_PROCESSES > 4 * Runtime.getRuntime().availableProcessors();
-        return crowded ? List.of("-XX:TieredStopAtLevel=1", "-Dweft.collectorNiceness=10") : List.of();
+        double coresEach = (double) Runtime.getRuntime().availableProcessors() / (nodes + OTHER_PROCESSES);
+        List<String> options = new ArrayList<>();
+        if (coresEach < 1) {
+            options.add("-Dweft.lowerCollector=true");
+        }
+        // They would take many minutes over the optimising compiler, and miss their time limits meanwhile.
+        if (coresEach < 0.25) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        return options;
     }
 
     /** The arguments of {@code weft node}. */

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * not be of the same one.
  */
 public final class Census implements Witness {
-    private static final int SLICE = 512;
-
     private final ThreadRuntime runtime;
 
     public Census(ThreadRuntime runtime) {
@@ -76,7 +73,7 @@ public final class Census implements Witness {
                 oldest.add(birth);
             }
         };
-        scan(site, visit, () -> answerWith(new Births(count[0], oldest), answer));
+        Slices.scan(site, visit, () -> answerWith(new Births(count[0], oldest), answer));
     }
 
     private static void matching(Site site, Query.Matching query, Answer answer) {
@@ -87,7 +84,7 @@ public final class Census implements Witness {
                 answer.add(strand.id);
             }
         };
-        scan(site, visit, answer::end);
+        Slices.scan(site, visit, answer::end);
     }
 
     private static void describe(Site site, Query.Describe query, Answer answer) {
@@ -97,7 +94,7 @@ public final class Census implements Witness {
                 answer.add(presence(strand, query.withStack()));
             }
         };
-        inSlices(site, query.threads().iterator(), visit, answer::end);
+        Slices.forEach(site.loop, query.threads().iterator(), visit, answer::end);
     }
 
     private static void queues(Site site, Answer answer) {
@@ -115,7 +112,7 @@ public final class Census implements Witness {
                         awaitedMillis(strand)));
             }
         };
-        scan(site, visit, answer::end);
+        Slices.scan(site, visit, answer::end);
     }
 
     private static void locks(Site site, Query.Locks query, Answer answer) {
@@ -149,7 +146,7 @@ public final class Census implements Witness {
                 answer.add(lockState(rank.cell()));
             }
         };
-        scan(site, visit, () -> inSlices(site, best.iterator(), report, answer::end));
+        Slices.scan(site, visit, () -> Slices.forEach(site.loop, best.iterator(), report, answer::end));
     }
 
     private static LockState lockState(Cell cell) {
@@ -254,23 +251,7 @@ public final class Census implements Witness {
         return (strand.site.loop.nanoTime() - nanos) / Limits.MILLI;
     }
 
-    /** Visits the strands that are here now. One that has left by its turn holds and awaits nothing. */
-    private static void scan(Site site, Consumer<Strand> visit, Runnable then) {
-        inSlices(site, new ArrayList<>(site.strands.values()).iterator(), visit, then);
-    }
-
     private static boolean isPresent(Strand strand) {
         return strand.site.strands.get(strand.id) == strand;
-    }
-
-    private static <T> void inSlices(Site site, Iterator<T> items, Consumer<T> visit, Runnable then) {
-        for (int left = SLICE; left > 0 && items.hasNext(); left--) {
-            visit.accept(items.next());
-        }
-        if (items.hasNext()) {
-            site.loop.schedule(Limits.MILLI, () -> inSlices(site, items, visit, then));
-        } else {
-            then.run();
-        }
     }
 }

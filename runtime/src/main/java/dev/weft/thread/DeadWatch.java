@@ -127,8 +127,8 @@ final class DeadWatch {
         if (timer != null) {
             timer.cancel();
         }
-        checkIsNear = nanos == CHECK_NANOS;
-        timer = site.loop.schedule(Math.max(nanos, pauseNanos()), () -> {
+        checkIsNear = nanos <= CHECK_NANOS;
+        timer = site.loop.schedule(nanos < CHECK_NANOS ? nanos : Math.max(nanos, pauseNanos()), () -> {
             checkIsNear = false;
             check();
         });
@@ -152,7 +152,14 @@ final class DeadWatch {
         int dead = watched.size() + resting.size();
         long stuckNanos = Math.min(Limits.STUCK_NANOS + dead * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
         Findings found = new Findings();
+        int fewest = watched.size() - Slices.SIZE;
         for (Strand strand : List.copyOf(watched)) {
+            if (watched.size() <= fewest) {
+                // The rest may run or be stuck, so nothing is reported before the next slice.
+                site.rollbacks.wipeStains();
+                scheduleCheck(Limits.MILLI);
+                return;
+            }
             // One that is blocked in the runtime only awaits its turn. It is listed so that the barrier can end.
             review(strand, now, strand.isBlocked() ? LONGEST_STUCK_NANOS : stuckNanos, found);
         }

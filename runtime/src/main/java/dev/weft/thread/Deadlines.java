@@ -19,6 +19,9 @@ final class Deadlines {
     /** A call that a fault held up from its start is younger than this at the first sign. */
     private static final long HINDSIGHT_NANOS = 2_000 * Limits.MILLI;
 
+    /** This leaves the oldest of those calls time to be vouched for. */
+    private static final long LOOK_BACK_WITHIN_NANOS = 300 * Limits.MILLI;
+
     /** A call that has met this much overload, and no recovery, is only slow. */
     private static final long OVERLOAD_NANOS = 1_500 * Limits.MILLI;
 
@@ -26,8 +29,11 @@ final class Deadlines {
 
     private final Map<Strand, List<Route>> timed = new LinkedHashMap<>();
 
-    /** Whether the calls that left just before this trouble are timed too. */
-    private boolean lookedBack;
+    private boolean wasTroubled;
+    private long firstSignNanos;
+
+    /** Whether the calls that left just before this trouble have yet to be timed. */
+    private boolean owesLookBack;
 
     Deadlines(Site site) {
         this.site = site;
@@ -81,20 +87,30 @@ final class Deadlines {
 
     void tick() {
         long now = site.loop.nanoTime();
-        boolean troubled = site.trouble.isOn();
-        if (troubled && !lookedBack) {
-            site.strands.values().forEach(strand -> chaseIfYoung(strand, now));
-        }
-        lookedBack = troubled;
+        lookBack(now);
         timed.entrySet().removeIf(of -> {
             of.getValue().removeIf(route -> isSettled(of.getKey(), route, now));
             return of.getValue().isEmpty();
         });
     }
 
-    private void chaseIfYoung(Strand strand, long now) {
+    /** Threads that a loss kills need no chase, and may be most, so they are found first. */
+    private void lookBack(long now) {
+        boolean troubled = site.trouble.isOn();
+        if (troubled && !wasTroubled) {
+            firstSignNanos = now;
+            owesLookBack = true;
+        }
+        wasTroubled = troubled;
+        if (owesLookBack && (site.fence.hasFoundTheDead() || now - firstSignNanos >= LOOK_BACK_WITHIN_NANOS)) {
+            owesLookBack = false;
+            Slices.scan(site, this::chaseIfYoung, () -> {});
+        }
+    }
+
+    private void chaseIfYoung(Strand strand) {
         Route oldest = null;
-        for (Route at = strand.route; at != null && now - at.sinceNanos < HINDSIGHT_NANOS; at = at.outer) {
+        for (Route at = strand.route; at != null && firstSignNanos - at.sinceNanos < HINDSIGHT_NANOS; at = at.outer) {
             oldest = at;
         }
         if (oldest != null && !oldest.timed && strand.death == null && needsTiming(oldest, 0)) {

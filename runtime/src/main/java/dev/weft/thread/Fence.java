@@ -169,6 +169,10 @@ final class Fence {
         }
     }
 
+    boolean hasFoundTheDead() {
+        return casualties.areAllFound();
+    }
+
     boolean wasCondemned(ThreadId thread) {
         return !condemnedAt.isEmpty() && condemnedAt.containsKey(thread);
     }

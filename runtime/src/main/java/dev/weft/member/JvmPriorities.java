@@ -1,0 +1,111 @@
+package dev.weft.member;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ranks the JVM's background threads below the process's others. Short of cores, they would take most of its share just
+ * when it has most to do, and interrupts would be late. The JVM's own options for this need root.
+ */
+public final class JvmPriorities {
+    private static final List<String> COLLECTOR = List.of("Shenandoah", "G1 Main Marker", "G1 Conc");
+    private static final List<String> OPTIMISER = List.of("C2 Compiler");
+    private static final int NICER_BY = 10;
+
+    /** A process is warm once the optimiser has had under a twentieth of this much of its CPU time. */
+    private static final long WINDOW_NANOS = 5_000_000_000L;
+
+    private static final int WARM_SHARE = 20;
+    private static final long LOOK_NANOS = 2_000_000_000L;
+    private static final Path PROCESS = Path.of("/proc/self");
+
+    /** Of the fields after the name in proc_pid_stat(5). */
+    private static final int NICE_FIELD = 16;
+
+    private JvmPriorities() {}
+
+    public static void lowerIfWanted() {
+        // The same threads work in pauses, which then last longer unless the kernel shares the cores by process.
+        if (Boolean.getBoolean("weft.lowerCollector")) {
+            lower(COLLECTOR);
+        }
+        // A crash has every survivor compile its hot code again. Not at the start: cold code costs far more than that.
+        if (Boolean.getBoolean("weft.lowerWarmOptimiser")) {
+            Thread.ofPlatform().name("weft-warmth").daemon().start(() -> {
+                awaitWarmth();
+                lower(OPTIMISER);
+            });
+        }
+    }
+
+    private static void awaitWarmth() {
+        long compiled;
+        do {
+            long start = processNanos();
+            compiled = optimiserNanos();
+            while (processNanos() - start < WINDOW_NANOS) {
+                LockSupport.parkNanos(LOOK_NANOS);
+            }
+        } while (optimiserNanos() - compiled > WINDOW_NANOS / WARM_SHARE);
+    }
+
+    private static long processNanos() {
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
+    }
+
+    private static long optimiserNanos() {
+        return threads(OPTIMISER).stream()
+                .map(thread -> read(thread.resolve("schedstat")))
+                .filter(times -> !times.isEmpty())
+                .mapToLong(times -> Long.parseLong(times.substring(0, times.indexOf(' '))))
+                .sum();
+    }
+
+    /** Threads that these start later inherit the rank. */
+    private static void lower(List<String> names) {
+        String stat = read(PROCESS.resolve("stat"));
+        int niceness =
+                Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD]);
+        List<String> command = new ArrayList<>(List.of("renice", Integer.toString(niceness + NICER_BY), "-p"));
+        threads(names).forEach(thread -> command.add(String.valueOf(thread.getFileName())));
+        try {
+            new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(JvmPriorities.class)
+                    .info("could not lower the priority of the JVM's threads: {}", e.getMessage());
+        }
+    }
+
+    private static List<Path> threads(List<String> names) {
+        try (Stream<Path> all = Files.list(PROCESS.resolve("task"))) {
+            return all.filter(thread -> names.stream().anyMatch(read(thread.resolve("comm"))::startsWith))
+                    .toList();
+        } catch (IOException e) {
+            return List.of(); // it only steers
+        }
+    }
+
+    /** Empty if the thread has ended. */
+    private static String read(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+}

@@ -16,7 +16,7 @@ Single runs on a 32-vCPU AMD EPYC guest that other work shared.
 | Rehearse timed waits too, before a member serves | kept: they were among the stalls under the loop lock |
 | Load the packages of shared classes before serving | kept. The first calls used to weave them, with a dozen carriers stuck behind each |
 | Appoint no new carrier for one that only waits for the loop lock | kept. Each new one waited for the same holder |
-| Lower the priority of the collector's threads | kept for crowded local clusters only. There a cycle took two thirds of a process's share, and nearly every late interrupt met one |
+| Lower the priority of the collector's threads | kept for local clusters with under a core for each process. On two cores a cycle took two thirds of a process's share, and nearly every late interrupt met one |
 
 ## What went wrong
 

@@ -48,3 +48,24 @@ Three runs of each in turn, on 16 cores of an otherwise idle machine:
 A second collector thread and less inlining then brought p99 to 19-39 ms in three runs, all held; four threads gave 23-32.
 Cancels' p99 was 16 to 20 ms in those, and is 50 to 59 at d37cfc0. In between, the scheduler changed twice and the warm-up was
 5 s shorter; which of these did it is not known.
+
+## On six cores
+
+Once six cores carried the load, a kill made cancels take 230 to 360 ms. Timing each task of the loop showed three stalls of
+60 to 180 ms: the new view, the search for young calls to chase, and the review of the dead once the barrier ended. Each was
+only about 30 ms of CPU. In the 4 s after the kill the compilers had 46% of the nodes' CPU, for some 70 deoptimised methods
+and the paths of failure, so a loop got a quarter of a core.
+
+Single runs with a window of 18 s, on a machine that other work shared:
+
+| | slowest cancel, ms | slowest error, s | back to full rate, s |
+| --- | --- | --- | --- |
+| before (two runs, both instrumented) | 361, 322 | 2.6, 3.4 | not within 12 |
+| the optimising compiler at nice 10, set by hand before the kill | 235 | 0.9 | 7.5 |
+| set by the process once it is warm, and the last two passes in slices | 109 | 1.0 | 9.3 |
+
+The compiler keeps its rank until then because a cold process on full cores would otherwise stay cold.
+
+Wrong guess: that the kernel's scheduling set the latency on so few cores. Shorter slices, `SCHED_BATCH` and other gaps
+between batches all stayed within the noise, and no gap at all was worse (p50 45 to 56 ms against 38 to 42). The load on the
+machine's other cores mattered more than any of them: the same cluster went from a p50 of 37 ms to 25 when that eased.

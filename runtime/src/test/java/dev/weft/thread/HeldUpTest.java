@@ -14,6 +14,8 @@ import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Troubled;
 import dev.weft.thread.Message.Underway;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,6 +46,29 @@ class HeldUpTest {
 
             node.endBarrier();
             while (!node.isCondemned(caller.thread())) {
+                node.awaitTicks(1);
+            }
+        }
+    }
+
+    @Test
+    void callsOfSeveralSlicesAllFailAndTheBarrierEnds() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            List<Threads.Outcome> callers = new ArrayList<>();
+            for (int i = 0; i < 2 * Slices.SIZE + 1; i++) {
+                callers.add(node.call());
+            }
+            for (int i = 0; i < callers.size(); i++) {
+                node.next(Call.class);
+            }
+            node.evictPeer();
+            long fence = node.openBarrier();
+
+            for (Threads.Outcome caller : callers) {
+                assertThat(ended(caller).thrown()).isInstanceOf(ThreadFailedError.class);
+            }
+            while (!node.reports.contains(fence)) {
                 node.awaitTicks(1);
             }
         }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
     /** Among hundreds of nodes one is always behind for this long, and a warning from any stops an origin's starts. */
     private static final long SLOW_MOMENT_NANOS = 300 * Limits.MILLI;
+
+    /** A member without a lease may soon fall silent for good, and it alone can tell its callers of a lost callee. */
+    private static final long LAPSED_PATIENCE_NANOS = 2_000 * Limits.MILLI;
 
     /** With no more than this many here, a thread is a lone one; see {@link Loop#expectLone}. */
     private static final int FEW_THREADS = 3;
@@ -309,11 +313,13 @@ final class Calls {
 
     /** A caller's error does not wait for an eviction; only its locks do. */
     void tick() {
+        long patience = site.lapsed ? LAPSED_PATIENCE_NANOS : Limits.PATIENCE_NANOS;
         outstanding.values().removeIf((int count) -> count == 0);
         for (long callee : outstanding.keySet().toLongArray()) {
             site.trouble.waited(site.links.overdueNanos(callee));
-            if (site.links.silenceNanos(callee) > Limits.PATIENCE_NANOS) {
-                String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over 4 s";
+            if (site.links.silenceNanos(callee) > patience) {
+                String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over "
+                        + TimeUnit.NANOSECONDS.toSeconds(patience) + " s";
                 for (Strand strand : List.copyOf(site.strands.values())) {
                     for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
                         if (call.target == callee) {

@@ -124,8 +124,11 @@ final class Trouble {
             }
         }
         on &= now - signNanos < AFTERMATH_NANOS;
-        tell(heldUp, new Troubled());
-        tell(queued, new Overloaded());
+        // Any word would restart the silence after which callers give up on a member without a lease.
+        if (site.membership.leased()) {
+            tell(heldUp, new Troubled());
+            tell(queued, new Overloaded());
+        }
     }
 
     /** Callers notice only a pause of over a second, and shorter ones add up. Among many nodes, one has always just had one. */

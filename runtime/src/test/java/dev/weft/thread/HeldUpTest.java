@@ -200,6 +200,32 @@ class HeldUpTest {
     }
 
     @Test
+    void oneWithoutALeaseStaysSilentUntilItHasOneAgain() throws Exception {
+        try (LoneNode node = new LoneNode(1)) {
+            node.leased = false;
+            node.hearCall(VISITOR, 1);
+            node.awaitTicks(10);
+            assertThat(node.hasSent(Message.class)).isFalse();
+            node.leased = true;
+            assertThat(node.next(Troubled.class)).isEqualTo(new Troubled());
+        }
+    }
+
+    @Test
+    void oneWithoutALeaseGivesUpSoonerOnASilentCallee() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Threads.Outcome call = node.call();
+            node.next(Call.class);
+            node.peerSilenceNanos = 2_500 * Limits.MILLI;
+            node.awaitTicks(3);
+            assertThat(call.isDone()).isFalse();
+            node.leased = false;
+            assertThat(ended(call).thrown()).hasMessageContaining("has not answered");
+        }
+    }
+
+    @Test
     void aWaitForTheLeaseCountsTowardsTheDeadline() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();

@@ -53,6 +53,7 @@ final class LoneNode implements AutoCloseable {
     volatile Supplier<Counter> constructor = Counter::new;
     volatile boolean restoreFails;
     volatile boolean leased = true;
+    volatile long peerSilenceNanos;
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -106,6 +107,7 @@ final class LoneNode implements AutoCloseable {
         });
         Links links = fake(Links.class, (name, arguments) -> switch (name) {
             case "send", "sendUnwatched" -> toPeer.add((Message) arguments[2]);
+            case "silenceNanos" -> peerSilenceNanos;
             default -> 0L;
         });
         try (var _ = loop.lock()) {

@@ -67,6 +67,14 @@ showed the last three causes below, which would have been rarer.
 | A call returned in time, and then waited 4 s more for its saves | that wait is part of every call, not only of a timed one |
 | A write to an object on loan waited unseen for its primary | that is a sign |
 
+The first version sent the notice of a pause even without a lease. That restarted the callers' 4 s of silence, and 2 of
+300,000 seeds had a late error. Holding back the vouching as well failed sleeping threads, so only the notice waits for the
+lease. One more seed had a caller that gave up its incarnation 0.1 s before it would have reported its dead callee.
+
+A gap remains by design. Only a node's caller knows that it is in a chain. If that caller is frozen again and again without
+losing its lease, and the controllers have no leader, the origin hears nothing. Failing every call to a node whose pauses
+add up to 4 s would close it, at the price of all that node's threads after two long collections.
+
 Overload alone also failed threads: five plans, with `peak` at 4,500 a second on four cores. Evidence of queueing was kept
 by each member, and a chain that queued a little at each of 15 hops never had enough on one. Letting an overloaded member
 vouch at once would cost several messages a hop, just when there is no time for them. Instead each member adds up the time

@@ -46,12 +46,13 @@ final class Merge {
         merged = merged.with(fields(kind).filter(place -> writes.fields.contains(place.name())), now);
         int fixed = partsBeforeElements(kind);
         if (fixed >= 0) {
-            return withElements(value, fixed, merged, now, writes);
+            return withElements(value, fixed, merged, before, now, writes);
         }
         return value instanceof BitSet && !isSame(merged, now) ? null : merged;
     }
 
-    private @Nullable Shape withElements(Object value, int fixed, Shape merged, Shape now, Writes writes) {
+    private @Nullable Shape withElements(
+            Object value, int fixed, Shape merged, Shape before, Shape now, Writes writes) {
         List<@Nullable Object> parts = new ArrayList<>(Arrays.asList(merged.parts()));
         List<@Nullable Object> elements = parts.subList(fixed, parts.size());
         List<@Nullable Object> later = Arrays.asList(now.parts()).subList(fixed, now.parts().length);
@@ -74,13 +75,23 @@ final class Merge {
                     return null; // there is no telling which saved element that is
                 }
             }
-            var removed = entries(writes.keys, 1, false).keySet();
-            if (!removed.isEmpty()) {
-                removed.removeAll(entries(later, 1, false).keySet());
-                elements.removeIf(element -> removed.contains(key(element, false)));
+            for (Object gone : writes.keys) {
+                // A removal that found its element is merged already.
+                int at = indexOf(gone, elements);
+                if (at >= 0 && indexOf(gone, later) < 0 && indexOf(gone, Arrays.asList(before.parts())) < 0) {
+                    elements.remove(at);
+                }
             }
         }
         return new Shape(merged.head(), parts.toArray());
+    }
+
+    private int indexOf(@Nullable Object element, List<@Nullable Object> elements) {
+        Object wanted = key(element, false);
+        return IntStream.range(0, elements.size())
+                .filter(i -> Objects.equals(wanted, key(elements.get(i), false)))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** Whether both have changed one element of an array, or one field that is not volatile. */

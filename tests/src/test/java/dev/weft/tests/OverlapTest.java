@@ -536,7 +536,7 @@ class OverlapTest {
         private final String[] copied = new String[2];
         private final AtomicIntegerArray atomics = new AtomicIntegerArray(2);
         private final List<String> slots = Collections.synchronizedList(new ArrayList<>(List.of("a", "b")));
-        private final Queue<String> waiting = new ArrayDeque<>(List.of("a", "b"));
+        private final Queue<String> waiting = new ArrayDeque<>(List.of("a", "b", "b"));
         private final Set<String> cleared = new TreeSet<>(Set.of("a"));
         private final Map<String, Integer> loaded = new TreeMap<>();
         private final Flag flag = new Flag();
@@ -563,6 +563,7 @@ class OverlapTest {
             atomics.set(1, 7);
             slots.set(1, "x");
             waiting.remove("a");
+            waiting.remove("b");
             cleared.clear();
             loaded.putAll(Map.of("x", 7));
             flag.raise();

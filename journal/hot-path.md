@@ -94,6 +94,10 @@ On `hot` the hottest lock is held across about a dozen messages, each of which h
 The condition is what the express lane lacked: under overload no batch drains, so batches stay long. The price of polling is
 CPU on a machine that has it to spare.
 
+Polling for 1.5 ms after a lone thread too (42fc749) was meant to shorten an unloaded plan, and lengthened it. Switched on and
+off in one running cluster at 100 plans/s, it lost eight of nine pairs, on 6 and on 12 busy cores: p50 4.2 to 6.1 ms against 3.7 to
+5.4. The likely cause is that Linux puts a socket's reader on its writer's core, expecting the writer to sleep.
+
 ## Cache misses
 
 Fetching the table entries of a whole batch of calls at once, lending buffers, hashing names once and repacking a bucket in

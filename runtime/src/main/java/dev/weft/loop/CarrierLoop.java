@@ -32,6 +32,10 @@ import org.slf4j.LoggerFactory;
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
     private static final long BATCH_NANOS = 1_000_000;
+
+    /** While threads queue for a lock, each wake-up of its holder is time for all of them. */
+    private static final long ALERT_NANOS = 10_000_000;
+
     private static final int POSTED_PER_ROUND = 4_096;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final Duration CLOSE_LIMIT = Duration.ofSeconds(5);
@@ -47,7 +51,6 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final ManualIoEventLoop sockets;
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Pacer pacer = new Pacer(scheduler::noteCoreWait);
-    private final Alertness alertness = new Alertness(System.nanoTime());
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -57,6 +60,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private volatile boolean maySleep;
 
     private volatile boolean closing;
+
+    /** Until when the holder of a contended lock is expected. It only steers. */
+    private long alertUntil = System.nanoTime();
 
     /** When the sleep ends by itself. Guarded by the lock. */
     private long sleepDeadline;
@@ -126,13 +132,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     @Override
     public void expectUrgent() {
         long now = nanoTime();
-        alertness.urgentLeft(now);
+        alertUntil = now + ALERT_NANOS;
         scheduler.cutBatch(now);
-    }
-
-    @Override
-    public void expectLone() {
-        alertness.loneLeft(nanoTime());
     }
 
     @Override
@@ -253,14 +254,15 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /**
      * Short of cores, lets messages gather, unless a contended lock would be held the longer for it. With cores to spare,
-     * stays awake for a message that is expected. Returns how long to sleep then.
+     * stays awake for that lock's next message, since waking takes longer than a hop. Returns how long to sleep then.
      */
     private long pace(long batchStart, long sleepNanos) {
         long gap = pacer.gapNanos(batchStart, scheduler.takeStretches(), scheduler.leaderOs());
+        boolean alert = batchStart - alertUntil < 0;
         if (gap == 0) {
-            return pacer.hasCoresToSpare() && alertness.expectsAny(batchStart) ? 0 : sleepNanos;
+            return alert && pacer.hasCoresToSpare() ? 0 : sleepNanos;
         }
-        if (alertness.expectsUrgent(batchStart) || scheduler.hasReady()) {
+        if (alert || scheduler.hasReady()) {
             return sleepNanos;
         }
         long left = batchStart + gap - nanoTime();

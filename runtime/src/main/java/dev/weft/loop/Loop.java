@@ -32,9 +32,6 @@ public interface Loop {
     /** The caller, who holds the lock, has sent off a thread that others queue behind. The loop stays alert for it. */
     default void expectUrgent() {}
 
-    /** As {@link #expectUrgent}, for a thread that has this process almost to itself. */
-    default void expectLone() {}
-
     /** How far apart batches are being kept for want of cores, or 0. The caller holds the lock. */
     default long paceNanos() {
         return 0;

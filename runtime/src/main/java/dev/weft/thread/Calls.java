@@ -3,7 +3,6 @@ package dev.weft.thread;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.link.Links;
-import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Overloaded;
@@ -25,9 +24,6 @@ final class Calls {
 
     /** A member without a lease may soon fall silent for good, and it alone can tell its callers of a lost callee. */
     private static final long LAPSED_PATIENCE_NANOS = 2_000 * Limits.MILLI;
-
-    /** With no more than this many here, a thread is a lone one; see {@link Loop#expectLone}. */
-    private static final int FEW_THREADS = 3;
 
     private final Site site;
 
@@ -150,8 +146,6 @@ final class Calls {
         }
         if (strand.isUrgent()) {
             site.loop.expectUrgent();
-        } else if (site.strands.size() <= FEW_THREADS) {
-            site.loop.expectLone();
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -725,6 +726,8 @@ class OverlapTest {
         private volatile int handled;
         private volatile int swapped;
         private volatile int held;
+        private volatile String text;
+        private int plain;
         private Object spoiler;
 
         synchronized void hold(Box pause) throws InterruptedException {
@@ -734,8 +737,11 @@ class OverlapTest {
             spoiler = new ThreadLocal<>();
         }
 
-        String reflect() throws ReflectiveOperationException {
+        String reflect() throws Throwable {
             UPDATED.incrementAndGet(this);
+            AtomicReferenceFieldUpdater.newUpdater(Gauge.class, String.class, "text")
+                    .set(this, "set");
+            MethodHandles.lookup().findSetter(Gauge.class, "plain", int.class).invoke(this, 1);
             handle("handled").getAndAdd(this, 1);
             boolean repeated = handle("swapped").compareAndSet(this, 1, 1);
             boolean failed = handle("held").compareAndSet(this, 0, 2);
@@ -748,12 +754,12 @@ class OverlapTest {
         }
 
         synchronized String show() {
-            return "" + updated + handled + swapped + held + spoiler;
+            return text + plain + updated + handled + swapped + held + spoiler;
         }
     }
 
     @Test
-    void reflectionSavesOnlyTheFieldsThatItWrote() throws Exception {
+    void reflectionSavesOnlyTheFieldsThatItWrote() throws Throwable {
         Gauge gauge = Weft.get(Gauge.class, "gauge");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -763,7 +769,7 @@ class OverlapTest {
         pause.awaitCount(1);
         assertThat(gauge.reflect()).isEqualTo("true false 1");
         undo(holder, pause);
-        assertThat(gauge.show()).isEqualTo("1110null");
+        assertThat(gauge.show()).isEqualTo("set11110null");
     }
 
     @Shared

@@ -21,6 +21,9 @@ final class Vouchers {
     /** Steps that lie further apart are no loop, but a few calls that a fault lets through one by one. */
     private static final int TICKS_BETWEEN_STEPS = 7;
 
+    /** The returns of a chain no deeper than this cannot be what takes the time. */
+    private static final int FEW_CALLS = 8;
+
     private static final int TICKS_QUEUED = 15;
 
     /** A member that has just joined is slow because of the fault that it is back from. */
@@ -56,7 +59,7 @@ final class Vouchers {
         Evidence evidence = watched.get(strand);
         if (evidence == null) {
             evidence = new Evidence();
-            evidence.steps = strand.sinceDepthCheck;
+            evidence.steps = steps(strand);
             watched.put(strand, evidence);
         }
         evidence.touched |= delayMillis * Limits.MILLI > Limits.TICK_NANOS || ticks < TICKS_COLD;
@@ -125,7 +128,7 @@ final class Vouchers {
     }
 
     private static void gather(Strand strand, Evidence evidence, Strand maker) {
-        int steps = strand.sinceDepthCheck + (maker == strand ? 0 : maker.sinceDepthCheck);
+        int steps = steps(strand) + (maker == strand ? 0 : steps(maker));
         boolean makerIsBusy = maker != strand && (!maker.head || isInApplication(maker));
         if (makerIsBusy || isInApplication(strand)) {
             evidence.ticksUnderway++;
@@ -140,6 +143,11 @@ final class Vouchers {
             evidence.ticksWithSteps--; // it waits for a save
         }
         evidence.steps = steps;
+    }
+
+    /** It changes whenever the thread gets on. A deep chain that unwinds makes no calls, but loses depth. */
+    private static int steps(Strand strand) {
+        return strand.sinceDepthCheck - (Math.max(strand.depth, FEW_CALLS) << Short.SIZE);
     }
 
     private void vouch(Strand strand) {

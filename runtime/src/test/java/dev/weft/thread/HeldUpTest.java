@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -240,19 +241,25 @@ class HeldUpTest {
 
     @Test
     void aLoopOverCallsIsVouchedForButNotAFewCallsFarApart() {
-        assertThat(vouchesForStepsEvery(4)).isTrue();
-        assertThat(vouchesForStepsEvery(9)).isFalse();
+        assertThat(vouchesForStepsEvery(4, strand -> strand.sinceDepthCheck++)).isTrue();
+        assertThat(vouchesForStepsEvery(9, strand -> strand.sinceDepthCheck++)).isFalse();
     }
 
-    private static boolean vouchesForStepsEvery(int ticks) {
+    @Test
+    void soIsADeepChainThatUnwinds() {
+        assertThat(vouchesForStepsEvery(1, strand -> strand.depth--)).isTrue();
+    }
+
+    private static boolean vouchesForStepsEvery(int ticks, Consumer<Strand> step) {
         try (LoneNode node = new LoneNode()) {
             node.underLock(site -> {
                 Strand strand = new Strand(site, VISITOR, LoneNode.fromPeer());
                 site.strands.put(VISITOR, strand);
                 strand.head = true;
+                strand.depth = 1_000;
                 site.vouchers.watch(strand, 0);
-                for (int step = 0; step < 8; step++) {
-                    strand.sinceDepthCheck++;
+                for (int i = 0; i < 8; i++) {
+                    step.accept(strand);
                     IntStream.range(0, ticks).forEach(_ -> site.vouchers.tick());
                 }
                 site.strands.remove(VISITOR);

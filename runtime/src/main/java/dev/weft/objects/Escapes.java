@@ -243,7 +243,11 @@ final class Escapes {
         } else if (owner == null) {
             throw lost(part.ref, part.route);
         } else {
-            save(owner, values.fieldsWith(body(owner), value), frame, part.route);
+            long fields = values.fieldsWith(body(owner), value);
+            save(owner, fields, frame, part.route);
+            if (fields != 0 && image != null && known != null && !owner.mayBeLive() && !owner.deleted) {
+                throw lost(part.ref, part.route); // a bystander may have been the first to compare the body
+            }
             if (own) {
                 part.unconfirmed.set(image);
             }

@@ -155,6 +155,13 @@ public final class Escapes {
             ((List<Integer>) Registry.recall(key)).add(7);
         }
 
+        /** The other thread compares all escaped parts before it signals. */
+        void appendBesideABystander(String key) {
+            append(key);
+            CompletableFuture.runAsync(() -> new CountDownLatch(1).countDown(), POOL)
+                    .join();
+        }
+
         synchronized void adopt(String name) {
             preset = Registry.preset(name);
         }
@@ -319,12 +326,23 @@ public final class Escapes {
     /** A thread that ends with a lock has the object loaded afresh, as a move would. */
     @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "loaded afresh"})
     public static Object aPartOutlivesItsBody(Run run) throws Exception {
+        registerAndReload(run);
+        run.get(Meter.class, 3).append(run.key(0));
+        return "changed";
+    }
+
+    @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "loaded afresh"})
+    public static Object aBystanderSeesSuchAChangeFirst(Run run) throws Exception {
+        registerAndReload(run);
+        run.get(Meter.class, 3).appendBesideABystander(run.key(0));
+        return "changed";
+    }
+
+    private static void registerAndReload(Run run) throws Exception {
         Meter meter = run.fresh(Meter.class, 0);
         meter.register(run.key(0));
         Run.together(1, meter::lock);
         Run.until(() -> Weft.nodeName().equals("single") || isUnlocked(meter));
-        run.get(Meter.class, 3).append(run.key(0));
-        return "changed";
     }
 
     private static boolean isUnlocked(Meter meter) {

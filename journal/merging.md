@@ -25,4 +25,6 @@ passes over the saved state. A release pays only for keeping the list of objects
   out. That pattern waits too. A plain counter still keeps an undone holder's step, since nothing tells it from a blind write.
 - *That the holder's changes stay under the fields that it used.* A call moved a changed object to another field, where
   the undoing did not look. `RandomOverlapTest` found it at seed 471, and at seed 5292 the same for a link that a call had cut.
+- *That a blocked call has nothing unsaved.* One that queued to save a change made through an old local variable was
+  spared by an undoing, which erased the change. `BusyOverlapTest` lost an acknowledged write that way.
 - *That reflection may mark every field.* A field updater then saved all of the holder's writes.

@@ -155,6 +155,10 @@ final class Bodies implements Application {
                 : ObjectSpace.current().bodies.values.writesTo(note, target);
     }
 
+    boolean hasPart(Object body, Object value) {
+        return values.fieldsWith(body, value) != 0;
+    }
+
     @Override
     public long changedSince(Object body, Object note, long fields) {
         return values.changedSince(body, note, fields);

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -366,7 +367,23 @@ public final class Hooks {
         if (locked instanceof Hold) {
             Outsiders.checkpoint();
         } else {
+            unlocking(locked);
+        }
+    }
+
+    /** The checkpoint before a private lock is released, or its condition is awaited. */
+    public static void unlocking(Object lock) {
+        Frame frame = ObjectSpace.frame();
+        if (frame == null || !frame.hasBody()) {
             checkpoint();
+            return;
+        }
+        BooleanSupplier outer = frame.releasesOwnLock; // saving runs application code
+        frame.releasesOwnLock = () -> ObjectSpace.current().bodies.hasPart(frame.body(), lock);
+        try {
+            checkpoint();
+        } finally {
+            frame.releasesOwnLock = outer;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call's stay in one shared object. */
@@ -36,6 +37,12 @@ public final class Frame {
 
     /** The call has given a task to another thread. */
     private boolean lent;
+
+    /** It has saved all that it has changed, and waits for another object or thread. */
+    boolean paused;
+
+    /** While the call releases a private lock: tells whether that lock is a part of the state. */
+    public @Nullable BooleanSupplier releasesOwnLock;
 
     private boolean doubted;
 

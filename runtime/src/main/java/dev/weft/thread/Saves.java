@@ -242,9 +242,9 @@ final class Saves {
     private static long pending(Frame frame) {
         Cell cell = frame.cell;
         long unsure = frame.overlap == null ? 0 : frame.overlap.unsure(cell);
-        return cell.holder == frame.strand
-                ? 0
-                : frame.changed() | unsure | (frame.strand.activeIn == cell ? frame.aliased : 0);
+        // A frame that the runtime holds up, as in the queue to save, is not at rest.
+        boolean atRest = frame.strand.activeIn != cell && (frame.paused || frame.strand.awaited != null);
+        return cell.holder == frame.strand ? 0 : frame.changed() | unsure | (atRest ? 0 : frame.aliased);
     }
 
     private long keptFor(Cell cell, Strand culprit) {

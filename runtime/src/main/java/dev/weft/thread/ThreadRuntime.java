@@ -276,6 +276,7 @@ public final class ThreadRuntime implements Threads {
         Frame frame = frame();
         if (frame != null) {
             CurrentStrand.step(frame.strand);
+            frame.strand.site.saves.unlocked.locking(frame.strand);
         }
     }
 

@@ -56,6 +56,9 @@ final class UnlockedWrites {
                 pausing(strand);
             }
         }
+        if (frame != null) {
+            frame.paused = true;
+        }
     }
 
     /** The thread is about to block. While there is no holder, the save is left to the next one. */
@@ -77,7 +80,11 @@ final class UnlockedWrites {
     /** Follows {@link #calling}. */
     void resumed(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && frame.cell.holder != null && strand.death == null && !isExact(frame)) {
+        if (frame == null) {
+            return;
+        }
+        frame.paused = false;
+        if (frame.cell.holder != null && strand.death == null && !isExact(frame)) {
             entered(frame);
         }
     }
@@ -110,6 +117,14 @@ final class UnlockedWrites {
                 byte[] state = unreleased(strand, cell) == 0 ? ifPossible(() -> site.app.save(body)) : null;
                 return state != null ? state : Objects.requireNonNull(cell.state());
             });
+        }
+    }
+
+    /** The thread is about to take a private lock. A fresh note tells what it changes under that from the holder's. */
+    void locking(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && frame.aliased != 0 && strand.death == null && unreleased(frame) != 0 && !isExact(frame)) {
+            checkpoint(strand);
         }
     }
 
@@ -211,15 +226,18 @@ final class UnlockedWrites {
         boolean exact = overlap.isExact(cell) && overlap.unsure(cell) == 0;
         byte[] state = exact ? site.app.merge(body, base, overlap.before, frame.written, 0) : null;
         long unsure = 0;
+        long own = frame.changed();
         if (state == null) {
             long contested = site.app.sharing(body, base, others);
             long both = frame.marked() & contested & ~(frame.written | whole);
             long changed = overlap.before == null ? both : site.app.changedSince(body, overlap.before, both);
             unsure = site.app.differing(body, base, changed | (both & overlap.unsure(cell)));
+            // Changes are the frame's own, even by way of an old local variable, if the holder stood still or was
+            // locked out.
+            own |= unsure != 0 && (exact || releasesOwnLock(frame)) ? changed : 0;
             state = saveFields(body, base, frame.written, (frame.marked() & ~contested) | whole);
         }
-        // What has changed while the holder stood still is this frame's doing, even by way of an old local variable.
-        overlap.setUnsure(cell, unsure, exact ? unsure : frame.changed());
+        overlap.setUnsure(cell, unsure, own);
         overlap.before = null;
         frame.alias(unsure);
         if (state != base && frame.hasHeldParts()) {
@@ -260,6 +278,10 @@ final class UnlockedWrites {
 
     private static boolean maySave(Strand strand, Cell cell) {
         return cell.history != null && cell.saver != strand && !cell.loading;
+    }
+
+    private static boolean releasesOwnLock(Frame frame) {
+        return frame.releasesOwnLock != null && frame.releasesOwnLock.getAsBoolean();
     }
 
     private static boolean isExact(Frame frame) {

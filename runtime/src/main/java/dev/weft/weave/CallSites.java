@@ -84,7 +84,10 @@ final class CallSites {
             watchTask(site, call);
         }
         if (awaitsCondition(owner, name)) {
-            site.hook("checkpoint");
+            int[] slots = site.storeArguments(type);
+            site.code.dup();
+            site.hook("unlocking");
+            site.loadArguments(type, slots);
         }
         boolean reflects = REFLECTIVE.contains(owner)
                 && call.opcode() != Opcode.INVOKESTATIC

@@ -142,7 +142,10 @@ final class MonitorSites {
             code.goto_(done);
             return true;
         } else if (element instanceof ReturnInstruction && site.is(ClassFile.ACC_SYNCHRONIZED)) {
-            site.hook("checkpoint");
+            if (site.operands.thisIsFixed) {
+                code.aload(0);
+            }
+            site.hook(site.operands.thisIsFixed ? "unlocking" : "checkpoint");
         }
         return false;
     }

@@ -74,7 +74,7 @@ final class Operands {
     private final Value[] outputs;
     private final Map<Label, List<Value>> arriving = new HashMap<>();
     private final Map<Integer, @Nullable ClassDesc> locals = new HashMap<>();
-    private final boolean thisIsFixed;
+    final boolean thisIsFixed;
     private List<Value> stack = new ArrayList<>();
     private boolean fallsThrough = true;
     private int index;

@@ -112,6 +112,19 @@ class OverlapTest {
             alias.addFirst("first");
         }
 
+        /** It does not block, so the holder comes while it runs. */
+        void addUnderAPrivateLock(Box other, String gate) {
+            List<Object> alias = items;
+            other.count();
+            synchronized (notes) {
+                Gates.named(gate + " reached").countDown();
+                while (Gates.named(gate).getCount() > 0) {
+                    Thread.yield();
+                }
+                alias.add("free");
+            }
+        }
+
         void pauseAndAdd(String gate) throws InterruptedException {
             Gates.named(gate + " reached").countDown();
             Gates.named(gate).await();
@@ -243,6 +256,21 @@ class OverlapTest {
         shelf.await("old");
         LogicalThread<?> holder = hold(shelf, pause, true);
         shelf.open("old");
+        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        undo(holder, pause);
+    }
+
+    @Test
+    void soIsOneUnderAPrivateLockThatOverlapsTheHoldersRun() throws Exception {
+        Shelf shelf = fresh();
+        Box pause = Box.fresh();
+        LogicalThread<?> writer = start(() -> {
+            shelf.addUnderAPrivateLock(pause, "locked");
+            return null;
+        });
+        shelf.await("locked");
+        LogicalThread<?> holder = hold(shelf, pause, true);
+        shelf.open("locked");
         assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
         undo(holder, pause);
     }

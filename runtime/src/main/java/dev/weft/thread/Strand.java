@@ -362,7 +362,7 @@ final class Strand implements Loop.Gate {
 
         loading = baggage.loading();
         if (watched || baggage.watched()) {
-            site.vouchers.watch(this, incoming == null ? 0 : incoming.delayMillis());
+            site.vouchers.arrived(this, incoming == null ? 0 : incoming.delayMillis());
         }
         if (baggage.interrupted()) {
             raise();

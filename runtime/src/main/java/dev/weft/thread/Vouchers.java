@@ -65,6 +65,17 @@ final class Vouchers {
         evidence.touched |= delayMillis * Limits.MILLI > Limits.TICK_NANOS || ticks < TICKS_COLD;
     }
 
+    /** As {@link #watch}, for a head that has just come. One that only passes through is seldom here at a tick. */
+    void arrived(Strand strand, int delayMillis) {
+        Evidence evidence = watched.get(strand);
+        if (evidence != null && evidence.isEnough()) {
+            watched.remove(strand);
+            vouch(strand);
+        } else {
+            watch(strand, delayMillis);
+        }
+    }
+
     /** It follows the calls to the head, as an interrupt does. Each member on the way keeps it for the head's return. */
     void chased(Chase chase) {
         Strand strand = site.strands.get(chase.thread());
@@ -79,7 +90,7 @@ final class Vouchers {
         }
     }
 
-    /** The head of a watched thread begins an operation here. One that loops over remote calls is seldom here at a tick. */
+    /** The head of a watched thread begins an operation here. */
     void settingOut(Strand strand, Op op) {
         Evidence evidence = watched.get(strand);
         if (op.isForShard() || (evidence != null && evidence.isEnough())) {

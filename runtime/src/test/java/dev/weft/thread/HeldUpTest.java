@@ -250,6 +250,25 @@ class HeldUpTest {
         assertThat(vouchesForStepsEvery(1, strand -> strand.depth--)).isTrue();
     }
 
+    @Test
+    void evenIfItsHeadIsAwayAtEveryTick() {
+        try (LoneNode node = new LoneNode()) {
+            Baggage watched = new Baggage(false, false, true, 0, Baggage.NONE, Deps.NONE, Baggage.NONE);
+            node.underLock(site -> {
+                Strand strand = new Strand(site, VISITOR, LoneNode.fromPeer());
+                site.strands.put(VISITOR, strand);
+                strand.outcall = strand.new Outcall(PEER, 1, false);
+                for (strand.depth = 1_000; strand.depth > 990; strand.depth--) {
+                    strand.arrive(watched);
+                    strand.head = false;
+                    site.vouchers.tick();
+                }
+                site.strands.remove(VISITOR);
+            });
+            assertThat(node.hasSent(Underway.class)).isTrue();
+        }
+    }
+
     private static boolean vouchesForStepsEvery(int ticks, Consumer<Strand> step) {
         try (LoneNode node = new LoneNode()) {
             node.underLock(site -> {

@@ -71,6 +71,11 @@ The first version sent the notice of a pause even without a lease. That restarte
 300,000 seeds had a late error. Holding back the vouching as well failed sleeping threads, so only the notice waits for the
 lease. One more seed had a caller that gave up its incarnation 0.1 s before it would have reported its dead callee.
 
+Looking back 2 s instead of 1.5 s then failed the differential suite's deep recursions on a busy machine. A chain that keeps
+calling always has a call of just that age, and a stall of 1.8 s left it 0.16 s of margin in one trace. Such a call now gets up
+to 0.5 s more. Two earlier guesses were real gaps but not shown to be the cause: unwinding counted as no progress, and a
+head that was away at each tick was never vouched for.
+
 A gap remains by design. Only a node's caller knows that it is in a chain. If that caller is frozen again and again without
 losing its lease, and the controllers have no leader, the origin hears nothing. Failing every call to a node whose pauses
 add up to 4 s would close it, at the price of all that node's threads after two long collections.

@@ -19,6 +19,9 @@ final class Deadlines {
     /** A call that a fault held up from its start is younger than this at the first sign. */
     private static final long HINDSIGHT_NANOS = 2_000 * Limits.MILLI;
 
+    /** It counts as no older than this, so that it can outlast a pause and be vouched for. Its error still comes in 5 s. */
+    private static final long OLDEST_NANOS = 1_500 * Limits.MILLI;
+
     /** This leaves the oldest of those calls time to be vouched for. */
     private static final long LOOK_BACK_WITHIN_NANOS = 300 * Limits.MILLI;
 
@@ -114,6 +117,7 @@ final class Deadlines {
             oldest = at;
         }
         if (oldest != null && !oldest.timed && strand.death == null && needsTiming(oldest, 0)) {
+            oldest.reprieveNanos = Math.max(0, firstSignNanos - oldest.sinceNanos - OLDEST_NANOS);
             time(strand, oldest);
             site.vouchers.chased(new Chase(strand.id));
         }

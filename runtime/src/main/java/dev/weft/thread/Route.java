@@ -30,6 +30,9 @@ final class Route {
     /** {@link Trouble#overloadedNanos} when the timing began. */
     long overloadedBefore;
 
+    /** Extra time, for a call that is timed in hindsight. */
+    long reprieveNanos;
+
     /** Written by the strand's own thread, without the lock. */
     boolean ended;
 
@@ -154,7 +157,7 @@ final class Route {
     }
 
     long dueNanos() {
-        return sinceNanos + Limits.PATIENCE_NANOS;
+        return sinceNanos + Limits.PATIENCE_NANOS + reprieveNanos;
     }
 
     int delayMillis() {

@@ -145,6 +145,24 @@ class HeldUpTest {
     }
 
     @Test
+    void itHasTwoAndAHalfSecondsLeftButEndsWithinFive() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Threads.Outcome call = node.call();
+            node.next(Call.class);
+            node.awaitTicks(16);
+            node.underLock(site -> {
+                long sign = site.loop.nanoTime();
+                site.trouble.noteFault();
+                site.deadlines.tick();
+                Route route = Objects.requireNonNull(Objects.requireNonNull(site.strands.get(call.thread())).route);
+                assertThat(route.dueNanos() - sign).isGreaterThanOrEqualTo(2_500 * Limits.MILLI);
+                assertThat(route.dueNanos() - route.sinceNanos).isLessThanOrEqualTo(4_500 * Limits.MILLI);
+            });
+        }
+    }
+
+    @Test
     void soIsOneWithinTheNode() throws Exception {
         try (LoneNode node = new LoneNode()) {
             CompletableFuture<Byte> result = new CompletableFuture<>();

@@ -107,6 +107,9 @@ final class Cell {
     /** A paused frame may have changes that it has not saved. */
     boolean saveBeforeHold;
 
+    /** Threads that are making that save or have made it, and are yet to hold the monitor. */
+    int takers;
+
     /** The holder was woken by a notify, which must pass on if it dies before releasing. */
     boolean holderNotified;
 

@@ -25,7 +25,6 @@ final class Holds {
         }
         Cell own = strand.innermost(ref);
         if (own != null) {
-            strand.site.saves.unlocked.beforeHold(strand, own);
             strand.site.monitors.enter(strand, own);
             return;
         }

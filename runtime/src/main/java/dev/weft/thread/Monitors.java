@@ -24,19 +24,24 @@ final class Monitors {
     /** The outermost entry. Queueing ignores interrupts, as in one process. */
     void enter(Strand strand, Cell cell) {
         try {
-            strand.await(() -> {
-                if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
-                    return false;
-                }
-                strand.footprint.push(site.self, strand.nameOf(cell));
-                return true;
-            });
+            strand.await(() -> site.saves.unlocked.mustSaveBeforeHold(strand, cell) || hold(strand, cell));
+            if (cell.holder != strand) {
+                site.saves.unlocked.saveAndHold(strand, cell, () -> hold(strand, cell));
+            }
         } catch (ThreadFailedError e) {
             try (var _ = site.loop.lock()) {
                 withdraw(strand, cell);
             }
             throw e;
         }
+    }
+
+    private boolean hold(Strand strand, Cell cell) {
+        if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
+            return false;
+        }
+        strand.footprint.push(site.self, strand.nameOf(cell));
+        return true;
     }
 
     /** A step: done once the strand is the holder. */

@@ -81,7 +81,6 @@ final class Operations {
     /** The body is made first: a constructor may take the monitor, so nobody who holds it may wait for one. */
     private void enter(Strand strand, Cell cell) {
         make(strand, cell, () -> {});
-        site.saves.unlocked.beforeHold(strand, cell);
         site.monitors.enter(strand, cell);
     }
 

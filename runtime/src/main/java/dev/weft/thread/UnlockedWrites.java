@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ final class UnlockedWrites {
         }
         Cell cell = frame.cell;
         try (var _ = site.loop.lock()) {
-            if (cell.holder == null && !cell.hasWaiters()) {
+            if (cell.holder == null && cell.takers == 0 && !cell.hasWaiters()) {
                 cell.saveBeforeHold = true;
                 return;
             }
@@ -109,14 +110,28 @@ final class UnlockedWrites {
         }
     }
 
-    /** The strand is about to take the monitor. Later, paused frames' changes could not be told from its own. */
-    void beforeHold(Strand strand, Cell cell) {
-        if (cell.saveBeforeHold && cell.body != null && maySave(strand, cell)) {
+    /** Under the lock, in the step that would take the monitor. If true, {@link #saveAndHold} must follow. */
+    boolean mustSaveBeforeHold(Strand strand, Cell cell) {
+        boolean must = cell.saveBeforeHold && cell.holder == null && cell.body != null && maySave(strand, cell);
+        cell.takers += must ? 1 : 0;
+        return must;
+    }
+
+    /** Later, paused frames' changes could not be told from the holder's. Until then, frames save as they pause. */
+    void saveAndHold(Strand strand, Cell cell, BooleanSupplier hold) {
+        try {
             saves.save(strand, cell, body -> {
-                cell.saveBeforeHold = false;
                 byte[] state = unreleased(strand, cell) == 0 ? ifPossible(() -> site.app.save(body)) : null;
                 return state != null ? state : Objects.requireNonNull(cell.state());
             });
+            strand.await(() -> {
+                cell.saveBeforeHold = false;
+                return hold.getAsBoolean();
+            });
+        } finally {
+            try (var _ = site.loop.lock()) {
+                cell.takers--;
+            }
         }
     }
 

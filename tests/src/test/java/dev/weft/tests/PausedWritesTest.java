@@ -1,0 +1,120 @@
+package dev.weft.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Promises;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Calls change a queue through a local variable and pause, just as a holder that will be undone takes the monitor. */
+@OnCluster
+class PausedWritesTest {
+    private static final int ROUNDS = 40;
+    private static final int CALLS = 60;
+
+    @Shared
+    static class Tray {
+        /** The save of a large state waits for the saves that it follows, and other calls run meanwhile. */
+        @SuppressWarnings("ModifiedButNotUsed")
+        private final Set<String> ballast = new HashSet<>();
+
+        private final Queue<Integer> queue = new ConcurrentLinkedQueue<>();
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        synchronized void fill() {
+            for (int i = 0; i < 3_000; i++) {
+                ballast.add("item " + i);
+            }
+        }
+
+        void addTwo(int number, Relay other) {
+            Queue<Integer> alias = queue;
+            other.ping();
+            alias.add(number);
+            other.ping();
+            alias.add(number + 1);
+            other.ping();
+        }
+
+        synchronized void spoil() {
+            queue.add(-1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        synchronized List<Integer> all() {
+            return List.copyOf(queue);
+        }
+    }
+
+    @Shared
+    static class Relay {
+        @SuppressWarnings("UnusedVariable")
+        private int releases;
+
+        void ping() {}
+
+        void releaseAndSpoil(Tray tray) {
+            synchronized (this) {
+                releases++;
+            }
+            tray.spoil();
+        }
+    }
+
+    @Test
+    void whatWasAcknowledgedSurvivesTheUndoing() throws Exception {
+        for (int round = 0; round < ROUNDS; round++) {
+            Tray tray = Weft.get(Tray.class, "tray " + round);
+            Relay relay = Weft.get(Relay.class, "relay " + round);
+            tray.fill();
+            AtomicInteger numbers = new AtomicInteger();
+            Set<Integer> acknowledged = ConcurrentHashMap.newKeySet();
+            List<LogicalThread<Object>> writers = Promises.startMany(2, () -> {
+                for (int number; (number = numbers.getAndAdd(2)) < 2 * CALLS; ) {
+                    if (addsTwo(tray, number, relay)) {
+                        acknowledged.addAll(List.of(number, number + 1));
+                    }
+                }
+                return null;
+            });
+            while (numbers.get() < 2 * CALLS) {
+                assertThatThrownBy(() -> relay.releaseAndSpoil(tray)).isInstanceOf(RefusedError.class);
+            }
+            for (LogicalThread<Object> writer : writers) {
+                writer.join(Promises.EVENTUALLY);
+            }
+            assertThat(tray.all()).containsAll(acknowledged);
+        }
+    }
+
+    /** An undoing fails a call whose change it erases. */
+    private static boolean addsTwo(Tray tray, int number, Relay relay) throws InterruptedException {
+        try {
+            Weft.start(() -> {
+                        tray.addTwo(number, relay);
+                        return null;
+                    })
+                    .join();
+            return true;
+        } catch (ExecutionException e) {
+            assertThat(e).hasCauseInstanceOf(ThreadFailedError.class);
+            return false;
+        }
+    }
+}

@@ -39,6 +39,10 @@ final class DeadWatch {
     private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
 
     private static final long LONGEST_STUCK_NANOS = 3_000 * Limits.MILLI;
+
+    /** Then a pass is finished in one go. Views may bring work faster than slices do it, and the barrier must end. */
+    private static final long LONGEST_PASS_NANOS = 200 * Limits.MILLI;
+
     private static final int LOGGED_THREADS = 5;
 
     private final Site site;
@@ -60,6 +64,8 @@ final class DeadWatch {
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
     private long lastCheckNanos;
+    private boolean inPass;
+    private long passStartNanos;
     private boolean attention;
 
     DeadWatch(Site site, Casualties casualties) {
@@ -152,7 +158,9 @@ final class DeadWatch {
         int dead = watched.size() + resting.size();
         long stuckNanos = Math.min(Limits.STUCK_NANOS + dead * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
         Findings found = new Findings();
-        int fewest = watched.size() - Slices.SIZE;
+        passStartNanos = inPass ? passStartNanos : now;
+        inPass = true;
+        int fewest = now - passStartNanos < LONGEST_PASS_NANOS ? watched.size() - Slices.SIZE : -1;
         for (Strand strand : List.copyOf(watched)) {
             if (watched.size() <= fewest) {
                 // The rest may run or be stuck, so nothing is reported before the next slice.
@@ -163,6 +171,7 @@ final class DeadWatch {
             // One that is blocked in the runtime only awaits its turn. It is listed so that the barrier can end.
             review(strand, now, strand.isBlocked() ? LONGEST_STUCK_NANOS : stuckNanos, found);
         }
+        inPass = false;
         site.rollbacks.wipeStains();
         setAttention(found.anyRuns);
         lastCheckNanos = site.loop.nanoTime() - now;

@@ -7,6 +7,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The second client of {@code peak}: answers quotes and cancels plans, as its driver orders on standard input. */
 public final class Dispatcher {
     private static final long BUNCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private record Cancelled(long planId, long nanos) {}
 
@@ -54,7 +56,7 @@ public final class Dispatcher {
     }
 
     private void run() throws IOException {
-        out.writeByte(0);
+        Thread.ofPlatform().name("cancels").daemon().start(this::reportCancels);
         while (true) {
             while (in.available() > 0) {
                 take(Order.read(in));
@@ -66,12 +68,24 @@ public final class Dispatcher {
                 }
             }
             carryOutDue(System.nanoTime());
-            for (Cancelled cancel; (cancel = cancelled.poll()) != null; ) {
-                out.writeLong(cancel.planId());
-                out.writeLong(cancel.nanos());
-            }
-            out.flush();
             LockSupport.parkNanos(BUNCH_NANOS);
+        }
+    }
+
+    /** Apart from the reading of orders, or this process and its driver could each wait for room in a full pipe. */
+    private void reportCancels() {
+        try {
+            out.writeByte(0);
+            while (true) {
+                for (Cancelled cancel; (cancel = cancelled.poll()) != null; ) {
+                    out.writeLong(cancel.planId());
+                    out.writeLong(cancel.nanos());
+                }
+                out.flush();
+                LockSupport.parkNanos(REPORT_NANOS);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

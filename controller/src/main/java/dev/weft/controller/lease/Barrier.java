@@ -16,6 +16,11 @@ final class Barrier {
     /** Longer than it takes to evict a silent member that others' reports are waiting for. */
     private static final int REPORT_TICKS = Ticks.ofMillis(6_000);
 
+    /** A report waits for other members, so when many are missing, most are healthy and wait for a few slow ones. */
+    private static final int FEW_MISSING = 16;
+
+    private static final int CROWD_TICKS = Ticks.ofMillis(30_000);
+
     private final Watch watch;
     private final Map<Long, ToController.Report> reports = new HashMap<>();
     private long fenceEpoch = -1;
@@ -65,7 +70,7 @@ final class Barrier {
         }
         if (missing.isEmpty() && jury.leasesOver(state.leaseWaits())) {
             verdicts.add(new Command.Stabilize(view.fenceEpoch()));
-        } else if (age(view) > REPORT_TICKS) {
+        } else if (age(view) > (missing.size() > FEW_MISSING ? CROWD_TICKS : REPORT_TICKS)) {
             missing.forEach(
                     member -> verdicts.add(new Command.Evict(member, "it did not stop its dead threads in time")));
         }

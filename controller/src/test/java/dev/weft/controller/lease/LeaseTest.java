@@ -12,6 +12,7 @@ import dev.weft.placement.Report;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -185,6 +186,20 @@ class LeaseTest {
         world.await(6_500, () -> !a.expulsions.isEmpty());
         assertThat(a.expulsions.getFirst()).contains("did not stop");
         assertThat(world.await(3_000, b::isStable)).isGreaterThan(2_300);
+    }
+
+    @Test
+    void aCrowdThatDoesNotReportGetsLonger() {
+        List<Member> crowd = IntStream.range(0, 20)
+                .mapToObj(i -> cluster.client("client-" + i, "app"))
+                .toList();
+        cluster.settle();
+        crowd.forEach(member -> member.reports = false);
+        b.client.condemn(new ThreadId(1, 1), "a test");
+
+        world.run(29_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+        world.await(1_500, () -> crowd.stream().noneMatch(member -> member.expulsions.isEmpty()));
     }
 
     @Test

@@ -38,8 +38,11 @@ public final class Frame {
     /** The call has given a task to another thread. */
     private boolean lent;
 
-    /** It has saved all that it has changed, and waits for another object or thread. */
+    /** It has saved all that it has changed, or left that to the next holder, and waits for another object or thread. */
     boolean paused;
+
+    /** It has left a save to the next holder, and made none of its own since. */
+    boolean leftSave;
 
     /** While the call releases a private lock: tells whether that lock is a part of the state. */
     public @Nullable BooleanSupplier releasesOwnLock;
@@ -184,5 +187,6 @@ public final class Frame {
         written = 0;
         reached = 0;
         filled = 0;
+        leftSave = false;
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import java.util.Objects;
 
 /** A thread's side of a {@code synchronized} block: counts re-entries, and asks {@link Monitors} on the owner for the rest. */
 final class Holds {
@@ -23,9 +24,8 @@ final class Holds {
                 return;
             }
         }
-        Cell own = strand.innermost(ref);
-        if (own != null) {
-            strand.site.monitors.enter(strand, own);
+        if (strand.innermost(ref) != null) {
+            strand.site.saves.unlocked.enterOwn(Objects.requireNonNull(strand.frame));
             return;
         }
         try {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an object's state to its log, and undoes what must not be saved. A release saves the whole state. */
@@ -201,9 +202,11 @@ final class Saves {
                 if (site.app.hasCaches(body) && site.app.differing(body, state, undone) != 0) {
                     giveUp(cell, culprit);
                 } else {
-                    long overwritten =
-                            site.app.differing(body, state, undone & cell.ofLiving(site, culprit, Saves::pending));
-                    failUsers(cell, culprit, site.app.restore(body, state, ~undone), overwritten);
+                    long concurrent = site.app.concurrentFields(body);
+                    ToLongFunction<Frame> pending = frame -> pending(frame, concurrent);
+                    long overwritten = site.app.differing(body, state, undone & cell.ofLiving(site, culprit, pending));
+                    long replaced = site.app.restore(body, state, ~undone);
+                    failUsers(cell, culprit, replaced, frame -> pending.applyAsLong(frame) & overwritten);
                 }
                 return cell;
             });
@@ -227,11 +230,11 @@ final class Saves {
         }
     }
 
-    private void failUsers(Cell cell, Strand culprit, long replaced, long overwritten) {
+    private void failUsers(Cell cell, Strand culprit, long replaced, ToLongFunction<Frame> erased) {
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 if (frame.strand != culprit
-                        && (((frame.touched() | frame.glanced) & replaced) | (pending(frame) & overwritten)) != 0) {
+                        && (((frame.touched() | frame.glanced) & replaced) | erased.applyAsLong(frame)) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
                 }
             }
@@ -239,12 +242,24 @@ final class Saves {
     }
 
     /** The fields whose contents the frame may have changed without the monitor, and that it has yet to save. */
-    private static long pending(Frame frame) {
+    private static long pending(Frame frame, long concurrent) {
         Cell cell = frame.cell;
         long unsure = frame.overlap == null ? 0 : frame.overlap.unsure(cell);
-        // A frame that the runtime holds up, as in the queue to save, is not at rest.
-        boolean atRest = frame.strand.activeIn != cell && (frame.paused || frame.strand.awaited != null);
-        return cell.holder == frame.strand ? 0 : frame.changed() | unsure | (atRest ? 0 : frame.aliased);
+        return cell.holder == frame.strand ? 0 : frame.changed() | unsure | pendingByAlias(frame, concurrent);
+    }
+
+    /** Those that it may have changed through a local variable from before its last save. */
+    private static long pendingByAlias(Frame frame, long concurrent) {
+        Cell cell = frame.cell;
+        // A save that was left to the next holder has not been made yet, or may be among the void versions.
+        if (frame.strand.activeIn == cell || (frame.leftSave && (cell.saveBeforeHold || cell.repairing))) {
+            return frame.aliased;
+        }
+        if (frame.paused) {
+            return 0;
+        }
+        // Between two holds of the monitor, only a concurrent part can be changed without a race.
+        return frame.strand.awaited != null ? frame.aliased & concurrent : frame.aliased;
     }
 
     private long keptFor(Cell cell, Strand culprit) {

@@ -72,6 +72,7 @@ final class UnlockedWrites {
         try (var _ = site.loop.lock()) {
             if (cell.holder == null && cell.takers == 0 && !cell.hasWaiters()) {
                 cell.saveBeforeHold = true;
+                frame.leftSave = true;
                 return;
             }
         }
@@ -107,6 +108,19 @@ final class UnlockedWrites {
         if (fields != 0 && unreleased(frame) != 0) {
             Overlap overlap = overlapOf(frame);
             overlap.setUnsure(frame.cell, overlap.unsure(frame.cell) | fields, 0);
+        }
+    }
+
+    /** Takes the monitor of the frame's own object. Changes that can be told from the holder's are saved first. */
+    void enterOwn(Frame frame) {
+        try {
+            if (isExact(frame) && frame.touched() != 0) {
+                save(frame, 0);
+                frame.paused = true;
+            }
+            site.monitors.enter(frame.strand, frame.cell);
+        } finally {
+            frame.paused = false;
         }
     }
 

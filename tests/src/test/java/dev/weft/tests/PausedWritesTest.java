@@ -8,8 +8,11 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Promises;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -18,13 +21,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Calls change a queue through a local variable and pause, just as a holder that will be undone takes the monitor. */
+/** Calls change a collection through a local variable, and then pause or queue while another thread's writes are undone. */
 @OnCluster
 class PausedWritesTest {
     private static final int ROUNDS = 40;
     private static final int CALLS = 60;
+
+    /** For a thread to reach the place where it blocks. */
+    private static final Duration SETTLE = Duration.ofSeconds(1);
 
     @Shared
     static class Tray {
@@ -33,6 +40,7 @@ class PausedWritesTest {
         private final Set<String> ballast = new HashSet<>();
 
         private final Queue<Integer> queue = new ConcurrentLinkedQueue<>();
+        private final List<Integer> list = new ArrayList<>();
 
         @SuppressWarnings("UnusedVariable")
         private Object spoiler;
@@ -57,8 +65,35 @@ class PausedWritesTest {
             spoiler = new ThreadLocal<>();
         }
 
+        void spoilWithoutTheMonitor() {
+            queue.add(-1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        void addAndPause(Box steps) throws InterruptedException {
+            Queue<Integer> alias = queue;
+            steps.add(1);
+            alias.add(1);
+            steps.awaitCount(steps.add(1) + 1);
+        }
+
+        void addAndQueue(Box steps) throws InterruptedException {
+            List<Integer> alias = list;
+            steps.awaitCount(steps.add(1) + 1);
+            alias.add(1);
+            synchronized (this) {
+                spoiler = null;
+            }
+        }
+
+        synchronized void holdAndSpoil(Box steps) throws InterruptedException {
+            list.add(-1);
+            steps.awaitCount(3);
+            spoiler = new ThreadLocal<>();
+        }
+
         synchronized List<Integer> all() {
-            return List.copyOf(queue);
+            return Stream.concat(queue.stream(), list.stream()).toList();
         }
     }
 
@@ -101,6 +136,44 @@ class PausedWritesTest {
             }
             assertThat(tray.all()).containsAll(acknowledged);
         }
+    }
+
+    @Test
+    void aRefusedSaveFailsThePausedCallWhoseChangeItErases() throws Exception {
+        Tray tray = Weft.get(Tray.class, "paused");
+        Box steps = Box.fresh();
+        LogicalThread<?> writer = Weft.start(() -> {
+            tray.addAndPause(steps);
+            return null;
+        });
+        steps.awaitCount(2);
+        Thread.sleep(SETTLE);
+        assertThatThrownBy(tray::spoilWithoutTheMonitor).isInstanceOf(RefusedError.class);
+        steps.add(1);
+        assertThatThrownBy(() -> writer.join(Promises.EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(tray.all()).doesNotContain(-1);
+    }
+
+    @Test
+    void aChangeMadeBeforeQueueingSurvivesTheHoldersUndoing() throws Exception {
+        Tray tray = Weft.get(Tray.class, "queued");
+        Box steps = Box.fresh();
+        LogicalThread<?> writer = Weft.start(() -> {
+            tray.addAndQueue(steps);
+            return null;
+        });
+        steps.awaitCount(1);
+        LogicalThread<?> holder = Weft.start(() -> {
+            tray.holdAndSpoil(steps);
+            return null;
+        });
+        for (int step = 0; step < 2; step++) {
+            Thread.sleep(SETTLE);
+            steps.add(1);
+        }
+        assertThatThrownBy(() -> holder.join(Promises.EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        writer.join(Promises.EVENTUALLY);
+        assertThat(tray.all()).containsExactly(1);
     }
 
     /** An undoing fails a call whose change it erases. */

@@ -99,6 +99,12 @@ weighed, and none was built.
 The wait belongs to the release: with the lock held until the save, the thread would have stood there for as long before
 it called `interrupt`. A client never waits in this way, since it sees only saved writes.
 
+Two 30-minute runs, at e549349 and 625df70, each had one late interrupt in about 480,000, of 277 and 848 ms. Both were sent
+from inside an object while another node was failing, and left just after that node's eviction or barrier; interrupts
+around them took milliseconds. The object has no state, but takes on the dependencies of every thread that passes through
+it. So this wait is the likely cause, though the record does not show dependencies. Letting an object with no state and no
+holder take on none would remove these two cases, and has not been tried.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

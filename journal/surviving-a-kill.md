@@ -69,3 +69,6 @@ The compiler keeps its rank until then because a cold process on full cores woul
 Wrong guess: that the kernel's scheduling set the latency on so few cores. Shorter slices, `SCHED_BATCH` and other gaps
 between batches all stayed within the noise, and no gap at all was worse (p50 45 to 56 ms against 38 to 42). The load on the
 machine's other cores mattered more than any of them: the same cluster went from a p50 of 37 ms to 25 when that eased.
+
+The first slices had no bound. Each new fence puts the resting dead back, so a busy member might never have finished a pass,
+and would then have been evicted. That was found by reading; a pass is now finished in one go after 200 ms.

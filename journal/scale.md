@@ -98,6 +98,45 @@ An interrupt that takes over 40 ms goes to every member, and at 400 nodes under 
 10 ms, a client's machine sent 24,000 packets a second at 1,900 plans. Rounds are now up to 40 ms apart, and it sent
 19,000 at 2,000. Those runs differed in other ways too, and we have not measured what the wider gap adds to a late interrupt.
 
+## The third round
+
+Between the rounds came fewer packets for each call (`links.md`), epochs spaced by the cluster's size, admission that rides out
+one node's slow moment, and the class cache. Each column is one run on different machines.
+
+| 400 nodes | e410b6e | a trial after the links' changes | 625df70 |
+| --- | --- | --- | --- |
+| the most plans done a second | 3,538 | 5,785 | 7,538 |
+| packets a plan at the highest rates | 155 to 200 | 59 to 80 | 84 to 101 |
+| the highest rate with no violation | 2,000 | | 4,000 |
+| `weft check`, 36 nodes | 7 late interrupts, 54 failures | | 1 and 8, at c113336 |
+
+At 3,000 plans a second on 25 machines, a machine spent 0.6 cores in user code and 1.0 in the kernel, and the collector took
+0.02. So faster Java could win only a small part.
+
+**We ran the faults at 7,700 because the cluster kept up with it, and that left no slack.** Violations came at about one a second
+before any fault. From the sixth fault on, the backlog never quite drained. After the eighth, the busiest machine lost a node to its
+lease and another to the barrier, which then evicted 135 more at once. A member's report waits for the others that share a dead
+thread, so we think that most were only waiting; the logs do not show it. 8f04424 and d4994ce followed, untried at this size.
+
+The client was evicted too, and its 80,000 plans failed together. `bench`'s driver then blocked on the pipe to its dispatcher, and
+the run's counters were lost. What the cluster had saved through that collapse is therefore unchecked. The next run read every
+object on the same cluster, and its own counters were right.
+
+**A returning machine hurts more than a lost one.** At 4,000, a fault itself cost 8 to 21 violations. The two returns from a power
+cut cost about 200 and 85, some 20 s later. Connecting early was not enough: the nodes take shards while their code is cold.
+
+**A new cluster's first calls wait for handshakes**, and 30 plans failed so. Connecting all nodes at the first start might cure that,
+but the simulation of 4,000 nodes then runs out of memory. It was not measured on real machines.
+
+Still open:
+
+- In both the second and the third round, healthy nodes were evicted just as a partition began or ended. This time it was one whole
+  machine, whose tunnel sent fewer packets than it was given. That points at the test network, and does not prove it.
+- A leading controller grew from 240 MB to about 1 GB, while `weft status` was asked every 2 s. We did not learn whether that
+  is garbage or a leak.
+- Two sets of 25 machines differed by 66% in CPU per plan, so comparing 25 with 100 needs the same machines.
+
 ## Not tried
 
-Probing waiting calls less often; sending a link's acknowledgement before TCP sends its own; closing idle connections.
+Handing shards to a returning node slowly, or only once it is warm; sending a link's acknowledgement before TCP sends its own;
+closing idle connections.

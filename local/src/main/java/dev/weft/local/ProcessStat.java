@@ -40,7 +40,7 @@ public record ProcessStat(long pid, char state, double cpuSeconds, int threads, 
     }
 
     /** A dying process keeps its ports and file locks until its last thread is gone. */
-    boolean hasEnded() {
+    public boolean hasEnded() {
         return (state == 'Z' || state == 'X') && threads <= 1;
     }
 }

@@ -68,7 +68,12 @@ class BenchCommandTest {
             List<ProcessHandle> started = demo.process().descendants().toList();
             demo.process().toHandle().destroy();
             assertThat(demo.awaitExit()).isEqualTo(128 + 15);
-            assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+            // The launcher's own children are orphans by now, and isAlive() holds for those until init has reaped them.
+            assertThat(started)
+                    .isNotEmpty()
+                    .allMatch(process -> ProcessStat.of(process.pid())
+                            .map(ProcessStat::hasEnded)
+                            .orElse(true));
         }
         assertThat(scratch).isEmptyDirectory();
     }

@@ -115,3 +115,8 @@ A cancelled plan's exception, rebuilt at each of its 6 to 9 frames, is about 9% 
 
 Three runs each on 12 cores, in turn with Hazelcast: `plan` held 30,000, 35,000 and 30,000 against 15,000; `hot` held 7,500 and
 9,000 against 3,000 and 4,200, and a third pair gave no ratio.
+
+## Figures of d37cfc0
+
+`peak` through a kill was held on 16 cores in two runs of three, and not on 12. On 4 cores it reached 3,600 plans/s, at 1.1 ms of
+CPU each. `plan` held 20,000 to 24,000. A change to a 10 MB map took 244 ms.

@@ -45,17 +45,7 @@ class BenchCommandTest {
             assertThat(started).as("3 controllers, a node and 2 clients").hasSize(6);
             Signals.send("STOP", started.getFirst().pid());
         }
-        long deadline = System.nanoTime() + Command.PATIENCE.toNanos();
-        for (ProcessHandle process : started) {
-            while (ProcessStat.of(process.pid())
-                    .filter(stat -> stat.state() != 'Z')
-                    .isPresent()) {
-                assertThat(System.nanoTime())
-                        .as("pid %d lives on", process.pid())
-                        .isLessThan(deadline);
-                Thread.sleep(10);
-            }
-        }
+        awaitEnd(started);
     }
 
     @Test
@@ -65,16 +55,31 @@ class BenchCommandTest {
             while (demo.process().isAlive() && demo.process().children().count() < 4) {
                 Thread.sleep(10);
             }
-            List<ProcessHandle> started = demo.process().descendants().toList();
+            List<ProcessHandle> started = demo.process().children().toList();
+            List<ProcessHandle> all = demo.process().descendants().toList();
             demo.process().toHandle().destroy();
             assertThat(demo.awaitExit()).isEqualTo(128 + 15);
-            // The launcher's own children are orphans by now, and isAlive() holds for those until init has reaped them.
-            assertThat(started)
-                    .isNotEmpty()
-                    .allMatch(process -> ProcessStat.of(process.pid())
-                            .map(ProcessStat::hasEnded)
-                            .orElse(true));
+            assertThat(started).isNotEmpty().allMatch(BenchCommandTest::hasEnded);
+            awaitEnd(all); // the launcher's short commands end by themselves
         }
         assertThat(scratch).isEmptyDirectory();
+    }
+
+    private static void awaitEnd(List<ProcessHandle> processes) throws InterruptedException {
+        long deadline = System.nanoTime() + Command.PATIENCE.toNanos();
+        for (ProcessHandle process : processes) {
+            while (!hasEnded(process)) {
+                assertThat(System.nanoTime())
+                        .as("pid %d lives on", process.pid())
+                        .isLessThan(deadline);
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    /** An orphan counts as alive until init has reaped it. */
+    private static boolean hasEnded(ProcessHandle process) {
+        return !process.isAlive()
+                || ProcessStat.of(process.pid()).map(ProcessStat::hasEnded).orElse(true);
     }
 }

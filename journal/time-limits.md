@@ -105,6 +105,10 @@ around them took milliseconds. The object has no state, but takes on the depende
 it. So this wait is the likely cause, though the record does not show dependencies. Letting an object with no state and no
 holder take on none would remove these two cases, and has not been tried.
 
+A third run, at 5fad51f, had one more of this kind, of 1.4 s, which ended with the eviction of three nodes that had been
+paused and killed. It also had ten other late interrupts. The four of those that were printed came from a cold start, where the
+first two runs had none.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

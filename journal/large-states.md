@@ -23,3 +23,24 @@ That halves the cost, which still grows with the state. Many small objects remai
 
 **Limits.** A tape costs memory, so only the last 8 bodies of over 16 KB have one, held softly. A revision gives up where
 an edit would renumber a shared object or a type, and a body whose revisions fail gets a tape less and less often.
+
+# Saving a huge state
+
+**Problem.** With two copies of `DifferentialTest` on four cores, saving a 65 MB object stalled its node for 2 to 3 s, and
+sometimes had it evicted. The collector did not pause then.
+
+**Cause.** Sampling the holder of the loop lock showed one save making ten copies' worth of new arrays: the stored form, the
+change (grown twice), the table's value, the log's frame, and two for each backup. A copy into used memory takes 10 ms. But
+this guest gives free pages back to its host, and touching them again took 4 ms a megabyte.
+
+**Options.**
+
+- *No huge pages.* Small ones come first from memory that the host still backs, which hides the cost only until that runs out.
+- *Renew the lease from another thread.* The node would stay a member, but answer no call or interrupt for seconds.
+- *Pass whatever is over 4 MB by reference* to the links and the log. Chosen. No format changes.
+
+**Measured.** The longest hold for that save, on each of two clusters side by side: 2,365 and 2,772 ms before, and at most
+976 ms after.
+
+**Limits.** Three copies remain on the primary and two on a backup. The JVM also reaches no safepoint while it clears a new
+array, so any thread that allocates 128 MB of fresh memory can stop its process for a while: 832 ms at most in those runs.

@@ -1,6 +1,7 @@
 package dev.weft.link;
 
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 
 /**
@@ -34,6 +35,14 @@ public interface Links {
         send(to, lane, message);
     }
 
+    /** As {@link #send}, for a message that ends in a huge buffer. That is not copied, so it must never change again. */
+    default void sendHuge(long to, Lane lane, Writable start, Out rest) {
+        send(to, lane, out -> {
+            start.write(out);
+            out.raw(rest.array(), 0, rest.size());
+        });
+    }
+
     void handle(Lane lane, Handler handler);
 
     /** Bytes sent to the peer on that lane and not yet acknowledged. */
@@ -55,7 +64,7 @@ public interface Links {
 
     /** Takes one lane's messages. */
     interface Handler {
-        /** The message's bytes are valid only during the call. */
+        /** The message's bytes are valid only during the call, unless they are {@linkplain dev.weft.wire.Bytes#HUGE huge}. */
         void receive(long from, In message);
     }
 }

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending end of one lane. It keeps every byte until it is acknowledged, in chunks that end between messages.
+ * The sending end of one lane. It keeps every byte until it is acknowledged, in chunks.
  *
  * <p>Invariant: {@code start <= acked <= sent <= end}, and {@code sent - acked <= WINDOW_BYTES}. Each new connection
  * starts again from {@code acked}, so the receiver may see bytes twice but never a gap.
@@ -30,6 +30,23 @@ final class Outbox {
     private long unwatchedEnd;
 
     void add(long epoch, Writable message, boolean watched) {
+        write(epoch, message, 0);
+        if (watched) {
+            watchedEnd = end;
+        } else {
+            unwatchedEnd = end;
+        }
+    }
+
+    /** The huge rest becomes a chunk, which is too large to be added to or filled again. */
+    void add(long epoch, Writable start, Out rest) {
+        write(epoch, start, rest.size());
+        chunks.add(rest);
+        end += rest.size();
+        watchedEnd = end;
+    }
+
+    private void write(long epoch, Writable message, int restBytes) {
         Out tail = chunks.peekLast();
         if (tail == null || tail.size() >= Wire.FRAGMENT_BYTES) {
             tail = spare != null ? spare : new Out(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096);
@@ -37,13 +54,8 @@ final class Outbox {
             chunks.add(tail);
         }
         int before = tail.size();
-        Wire.writeMessage(tail, epoch, message);
+        Wire.writeMessage(tail, epoch, message, restBytes);
         end += tail.size() - before;
-        if (watched) {
-            watchedEnd = end;
-        } else {
-            unwatchedEnd = end;
-        }
     }
 
     boolean hasWatched() {

@@ -5,6 +5,7 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -75,9 +76,20 @@ public final class ReliableLinks implements Links {
         }
     }
 
+    @Override
+    public void sendHuge(long to, Lane lane, Writable start, Out rest) {
+        Peer peer = to == self() || rest.size() <= Bytes.HUGE ? null : peerIfMember(to);
+        if (peer == null) {
+            Links.super.sendHuge(to, lane, start, rest);
+        } else {
+            peer.outbox(lane).add(membership.view().epoch(), start, rest);
+            flushLater(peer);
+        }
+    }
+
     private void send(long to, Lane lane, Writable message, boolean watchedMessage) {
         if (to == self() && to != 0) {
-            Wire.writeMessage(toSelf, 0, message);
+            Wire.writeMessage(toSelf, 0, message, 0);
             toSelf.u8(lane.ordinal());
             askBatchEnd();
             return;

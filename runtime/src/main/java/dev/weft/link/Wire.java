@@ -35,20 +35,21 @@ final class Wire {
 
     private Wire() {}
 
-    /** Appends a message to a stream, or nothing if that throws. */
-    static void writeMessage(Out stream, long epoch, Writable message) {
+    /** Appends a message but for its last {@code restBytes} to a stream, or nothing if that throws. */
+    static void writeMessage(Out stream, long epoch, Writable message, int restBytes) {
         int start = stream.size();
         try {
             int content = stream.i32(0).varint(epoch).size();
             message.write(stream);
-            if (stream.size() - content > MAX_MESSAGE_BYTES) {
+            long length = (long) stream.size() - content + restBytes;
+            if (length > MAX_MESSAGE_BYTES) {
                 throw new IllegalArgumentException(
-                        "a message takes at most " + MAX_MESSAGE_BYTES + " bytes, not " + (stream.size() - content));
+                        "a message takes at most " + MAX_MESSAGE_BYTES + " bytes, not " + length);
             }
         } catch (RuntimeException | Error e) {
             stream.truncate(start);
             throw e;
         }
-        stream.setI32(start, stream.size() - start - Integer.BYTES);
+        stream.setI32(start, stream.size() - start - Integer.BYTES + restBytes);
     }
 }

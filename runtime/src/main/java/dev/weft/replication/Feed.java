@@ -205,7 +205,7 @@ final class Feed {
         if (lane.lastBacklog() > BACKLOG_BYTES && acked < saved && lane.backlog() > BACKLOG_BYTES) {
             pause();
         } else {
-            lane.add(Item.RECORD, replica.shard, session, stamp, change.array(), 0, change.size());
+            lane.add(Item.RECORD, replica.shard, session, stamp, change);
         }
     }
 

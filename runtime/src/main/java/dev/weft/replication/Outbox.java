@@ -6,6 +6,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.placement.Report;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -95,15 +96,30 @@ final class Outbox {
         }
 
         void add(Item item, int shard, long session, long number, byte[] body, int offset, int length) {
+            begin(item, shard, session, number, length).raw(body, offset, length);
+            if (items.size() > MESSAGE_BYTES) {
+                send();
+            }
+        }
+
+        /** A huge body is kept, not copied. */
+        void add(Item item, int shard, long session, long number, Out body) {
+            if (body.size() <= Bytes.HUGE) {
+                add(item, shard, session, number, body.array(), 0, body.size());
+            } else {
+                begin(item, shard, session, number, body.size());
+                links.sendHuge(to, lane, this, body);
+                sent();
+            }
+        }
+
+        private Out begin(Item item, int shard, long session, long number, int length) {
             if (items.size() == 0) {
                 waiting.add(this);
                 flushLater();
             }
             item.write(items);
-            items.varint(shard).varint(session).i64(number).varint(length).raw(body, offset, length);
-            if (items.size() > MESSAGE_BYTES) {
-                send();
-            }
+            return items.varint(shard).varint(session).i64(number).varint(length);
         }
 
         /** Bytes that the peer has not taken, as of the last message: cheap enough to ask for each record. */
@@ -119,9 +135,13 @@ final class Outbox {
         private void send() {
             if (items.size() > 0) {
                 links.send(to, lane, this);
-                backlog();
-                items = Tail.emptied(items, 4 * MESSAGE_BYTES);
+                sent();
             }
+        }
+
+        private void sent() {
+            backlog();
+            items = Tail.emptied(items, 4 * MESSAGE_BYTES);
         }
 
         @Override

@@ -26,10 +26,13 @@ final class Tail {
         newerBase = stamp;
     }
 
-    /** The buffer for reuse, or a new one if some large record has left it over that capacity. */
+    /** The buffer for reuse, or a new one if some large record has left it over that capacity. It is untouched then. */
     static Out emptied(Out buffer, int capacity) {
+        if (buffer.array().length > capacity) {
+            return new Out(0);
+        }
         buffer.truncate(0);
-        return buffer.array().length > capacity ? new Out(0) : buffer;
+        return buffer;
     }
 
     /** Keeps between one and two times {@code limit} bytes, but a huge record is not worth keeping at all. */

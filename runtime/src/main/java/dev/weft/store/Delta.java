@@ -20,6 +20,7 @@ final class Delta {
     private static final int MISSES_BEFORE_INDEX = 64;
     private static final int MIN_INDEXED_BYTES = 512;
     private static final int MAX_SAMPLES = 4096;
+    private static final int SPARE_BYTES = 4096;
 
     private final byte[] old;
     private final int oldStart;
@@ -66,16 +67,21 @@ final class Delta {
                 from--;
             }
             at += run;
-            out.varint(from - covered).raw(value, covered, from - covered);
-            out.varint(at - from).varint(from + shift);
+            literal(out, covered, from).varint(at - from).varint(from + shift);
             covered = at;
             misses = run >= SURE_RUN ? 0 : misses + 1;
         }
         if (covered < value.length) {
-            out.varint(value.length - covered)
-                    .raw(value, covered, value.length - covered)
-                    .varint(0);
+            literal(out, covered, value.length).varint(0);
         }
+    }
+
+    /** Steps that become huge get room for the whole value at once, which is cheaper than doubling. */
+    private Out literal(Out out, int from, int to) {
+        if (out.size() <= Bytes.HUGE && out.size() + to - from > Bytes.HUGE) {
+            out.reserve(value.length + SPARE_BYTES);
+        }
+        return out.varint(to - from).raw(value, from, to - from);
     }
 
     private void consider(int at, int candidate) {

@@ -1,7 +1,6 @@
 package dev.weft.store;
 
 import dev.weft.loop.Loop;
-import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Log {
     private static final Logger LOG = LoggerFactory.getLogger(Log.class);
-    private static final int MAX_KEPT_BUFFER = 1 << 20;
     private static final long STALL_NANOS = 1_000_000_000L;
 
     /**
@@ -27,6 +25,9 @@ final class Log {
 
     /** A thread waits for a commit once, and for a batch at every hop. So short of cores, commits are spaced wider. */
     private static final int PACES_PER_COMMIT = 4;
+
+    /** A commit of this much does not wait for more. */
+    private static final int AMPLE_BYTES = 256 << 10;
 
     private static final long BUSY_WINDOW_NANOS = 20_000_000;
     private static final int BUSY_RECORDS = 200;
@@ -41,10 +42,10 @@ final class Log {
     private final Runnable flush = this::flush;
     final Segments segments;
 
-    private Out gathering = LogFrame.buffer();
+    private FrameBuffer gathering = new FrameBuffer();
 
     /** The frame from {@link #durable} on, from when it is cut until it is on disk. Otherwise it has no records. */
-    private Out writing = LogFrame.buffer();
+    private FrameBuffer writing = new FrameBuffer();
 
     private long writingFloor;
     private long cutAtNanos;
@@ -100,8 +101,7 @@ final class Log {
     long append(RecordType type, int shard, long stamp, Slice body) {
         long position = appended;
         int before = gathering.size();
-        gathering.reserve(body.length() + 32);
-        type.write(gathering, shard, stamp, body);
+        gathering.add(type, shard, stamp, body);
         appended += gathering.size() - before;
         windowRecords++;
         if (state == State.IDLE) {
@@ -131,7 +131,7 @@ final class Log {
     /** One huge value on a healthy disk is not a reason to stop, so the lower limit applies only to a stall. */
     boolean full() {
         long waiting = appended - durable;
-        boolean stalled = writing.size() > LogFrame.HEADER && loop.nanoTime() - cutAtNanos > STALL_NANOS;
+        boolean stalled = writing.recordBytes() > 0 && loop.nanoTime() - cutAtNanos > STALL_NANOS;
         return waiting > (stalled ? 4L : 64L) * sizes.congested();
     }
 
@@ -143,7 +143,7 @@ final class Log {
             windowRecords = 0;
         }
         long gap = Math.max(busy ? BUSY_GAP_NANOS : 0, PACES_PER_COMMIT * loop.paceNanos());
-        if (now - cutAtNanos < gap && gathering.size() < MAX_KEPT_BUFFER / 4) {
+        if (now - cutAtNanos < gap && gathering.size() < AMPLE_BYTES) {
             loop.schedule(cutAtNanos + gap - now, this::cut);
         } else {
             cut();
@@ -151,7 +151,7 @@ final class Log {
     }
 
     private void cut() {
-        Out empty = writing;
+        FrameBuffer empty = writing;
         writing = gathering;
         gathering = empty;
         writingFloor = contents.floor(appended);
@@ -174,12 +174,12 @@ final class Log {
             return;
         }
         state = State.WRITING;
-        Out frame = writing;
+        FrameBuffer frame = writing;
         long offset = segment.offset;
         long start = durable;
         long floor = writingFloor;
         writer.run(
-                () -> LogFrame.commit(frame, open(segment), offset, segment.number, owner, start, floor),
+                () -> frame.commit(open(segment), offset, segment.number, owner, start, floor),
                 thrown -> written(segment, thrown));
     }
 
@@ -196,14 +196,11 @@ final class Log {
             LOG.info("The disk of {} takes writes again", disk);
             failure = null;
         }
-        durable += writing.size() - LogFrame.HEADER;
+        durable += writing.recordBytes();
         segment.offset += LogFrame.span(writing.size());
         segment.size = Math.max(segment.size, segment.offset);
         segment.end = durable;
-        if (writing.array().length > MAX_KEPT_BUFFER) {
-            writing = LogFrame.buffer();
-        }
-        writing.truncate(LogFrame.HEADER);
+        writing.clear();
         state = appended == durable ? State.IDLE : State.DUE;
         if (state == State.DUE) {
             loop.atBatchEnd(flush);

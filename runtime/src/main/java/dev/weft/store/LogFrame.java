@@ -3,7 +3,6 @@ package dev.weft.store;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,28 +17,10 @@ record LogFrame(long segment, int format, int owner, long start, long floor, int
     static final int HEADER = 44;
     static final int ALIGNMENT = 8;
 
-    /** A buffer to write records to, with room for the header. */
-    static Out buffer() {
-        Out frame = new Out(256);
-        frame.truncate(HEADER);
-        return frame;
-    }
-
-    /** Fills in the buffer's header, and writes it to the disk. */
-    static void commit(Out frame, Disk.File file, long offset, long segment, int owner, long start, long floor)
-            throws IOException {
-        int length = frame.size() - HEADER;
-        Out header = new Out(HEADER)
-                .i64(segment)
-                .i32(FolderOwner.FORMAT)
-                .i32(owner)
-                .i64(start)
-                .i64(floor);
-        header.i32(length).i32(Bytes.checksum(frame.array(), HEADER, length));
-        header.i32(Bytes.checksum(header.array(), 0, header.size()));
-        Slice.of(header).copyTo(frame.array(), 0);
-        file.write(offset, frame.array(), 0, frame.size());
-        file.sync();
+    Slice header() {
+        Out header = new Out(HEADER).i64(segment).i32(format).i32(owner).i64(start);
+        header.i64(floor).i32(length).i32(checksum);
+        return Slice.of(header.i32(Bytes.checksum(header.array(), 0, header.size())));
     }
 
     /** The whole, undamaged frame of that segment at the offset, or null if there is none. */

@@ -31,8 +31,9 @@ enum RecordType {
 
     private static final RecordType[] ALL = values();
 
-    void write(Out out, int shard, long stamp, Slice body) {
-        body.write(out.u8(ordinal()).varint(shard).varint(stamp));
+    /** The body must follow. */
+    void writeHead(Out out, int shard, long stamp, int bodyLength) {
+        out.u8(ordinal()).varint(shard).varint(stamp).varint(bodyLength);
     }
 
     static RecordType read(In in) {

@@ -12,7 +12,7 @@ final class Salvage {
     private final Disk disk;
     private final Recovery found;
     private final LogStore.Sizes sizes;
-    private final Out frame = LogFrame.buffer();
+    private final FrameBuffer frame = new FrameBuffer();
     private final long floor;
     private long number;
     private long position;
@@ -41,10 +41,10 @@ final class Salvage {
     }
 
     private void writeContents() throws IOException {
-        RecordType.NODE_META.write(frame, 0, 0, Slice.of(found.contents.meta));
+        frame.add(RecordType.NODE_META, 0, 0, Slice.of(found.contents.meta));
         for (var entry : found.contents.copies.entrySet()) {
             int shard = entry.getKey();
-            RecordType.SNAPSHOT.write(frame, shard, 0, Slice.of(Bytes.NONE));
+            frame.add(RecordType.SNAPSHOT, shard, 0, Slice.of(Bytes.NONE));
             TableScan scan = entry.getValue().scan();
             for (boolean more = true; more; ) {
                 if (frame.size() >= sizes.maxSegment()) {
@@ -52,19 +52,19 @@ final class Salvage {
                 }
                 Out chunk = new Out();
                 more = scan.next(chunk, sizes.chunk());
-                RecordType.SNAPSHOT_CHUNK.write(frame, shard, 0, Slice.of(chunk));
+                frame.add(RecordType.SNAPSHOT_CHUNK, shard, 0, Slice.of(chunk));
             }
-            RecordType.SNAPSHOT_END.write(frame, shard, 0, Slice.of(entry.getValue().meta));
+            frame.add(RecordType.SNAPSHOT_END, shard, 0, Slice.of(entry.getValue().meta));
         }
         writeFile();
     }
 
     private void writeFile() throws IOException {
         try (Disk.File file = disk.open(Segment.name(number))) {
-            LogFrame.commit(frame, file, 0, number++, found.identity.mark(), position, floor);
+            frame.commit(file, 0, number++, found.identity.mark(), position, floor);
         }
         disk.syncFolder();
-        position += frame.size() - LogFrame.HEADER;
-        frame.truncate(LogFrame.HEADER);
+        position += frame.recordBytes();
+        frame.clear();
     }
 }

@@ -106,6 +106,7 @@ public interface Store {
         /**
          * Applies a change that was described against the same value as this copy has, and takes the stamp. A change of
          * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, and changes nothing.
+         * One of over {@link dev.weft.wire.Bytes#HUGE} bytes is kept until it is on disk, here and in {@link Staged}.
          */
         void apply(long stamp, byte[] change, int offset, int length);
 

@@ -9,6 +9,12 @@ import java.util.zip.CRC32C;
 public final class Bytes {
     public static final byte[] NONE = {};
 
+    /**
+     * More bytes than this are passed on by reference, and so never overwritten. A copy touches fresh memory, which can
+     * take milliseconds for each megabyte, and a few copies under the loop lock would outlast a lease.
+     */
+    public static final int HUGE = 4 << 20;
+
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

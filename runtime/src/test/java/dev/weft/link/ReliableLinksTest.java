@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.link.Links.Lane;
 import dev.weft.model.Address;
+import dev.weft.wire.Allocation;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -85,6 +88,27 @@ class ReliableLinksTest {
         assertThat(world.bytesSent).isLessThan(8 << 20);
         world.runMillis(1_000);
         assertThat(b.received(1, Lane.BULK)).isEqualTo(a.sent(2, Lane.BULK));
+    }
+
+    @Test
+    void aHugeBufferIsNotCopiedAndKeepsItsPlaceThroughResets() {
+        byte[] bytes = new byte[2 * Bytes.HUGE];
+        new Random(0).nextBytes(bytes);
+        Out rest = new Out().raw(bytes, 9, bytes.length - 9);
+        for (int i = 0; i < 2; i++) {
+            a.send(2, Lane.BULK, 100);
+            a.sent(2, Lane.BULK).add(Arrays.hashCode(bytes));
+            assertThat(Allocation.of(() -> a.links.sendHuge(2, Lane.BULK, out -> out.raw(bytes, 0, 9), rest)))
+                    .isLessThan(Bytes.HUGE);
+        }
+        a.send(2, Lane.BULK, 100);
+        for (int i = 0; i < 20; i++) {
+            world.runMillis(30);
+            world.resetAll();
+        }
+        world.runMillis(4_000);
+        assertThat(b.received(1, Lane.BULK)).isEqualTo(a.sent(2, Lane.BULK));
+        assertThat(a.links.backlog(2, Lane.BULK)).isZero();
     }
 
     @Test

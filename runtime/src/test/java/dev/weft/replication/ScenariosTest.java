@@ -4,10 +4,12 @@ import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
+import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.store.MemoryDisk;
+import dev.weft.wire.Bytes;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,20 @@ class ScenariosTest {
         assertThat(cluster.entry(0).voters().size()).isEqualTo(3);
         assertThat(cluster.entry(0).term()).isEqualTo(before.term());
         assertThat(cluster.entry(0).generation()).isEqualTo(before.generation());
+    }
+
+    @Test
+    void aHugeValueReachesTheBackupsWithoutAFullCopy() {
+        Cluster cluster = running(3, 1);
+        byte[] value = new byte[Bytes.HUGE + 1];
+        cluster.time.random.nextBytes(value);
+        FakeNode first = cluster.primary(0);
+        first.run(() -> cluster.ledgers.get(0).write(first, Ref.of("T", "huge"), value));
+        cluster.settleAndCheck();
+        assertThat(bulkBytes(cluster)).isZero();
+        cluster.crash(primary(cluster), MILLI);
+        cluster.await("failover", () -> cluster.served(0));
+        assertThat(cluster.primary(0).shards.read(0, Ref.of("T", "huge"))).isEqualTo(value);
     }
 
     @Test

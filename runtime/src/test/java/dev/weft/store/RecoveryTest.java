@@ -6,6 +6,8 @@ import static dev.weft.store.Rig.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Allocation;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -89,6 +91,31 @@ class RecoveryTest {
         }
         state.add(Arrays.toString(store.meta()));
         return state;
+    }
+
+    @Test
+    void hugeChangesAreLoggedWithoutACopy() throws IOException {
+        Random random = new Random(0);
+        Rig rig = new Rig(new MemoryDisk());
+        Store.Copy copy = rig.store.create(0);
+        for (int key = 0; key < 2; key++) {
+            Ref ref = ref(key);
+            put(copy, ref, bytes(random, 100));
+            byte[] value = Arrays.copyOf(copy.read(ref), 4 * Bytes.HUGE);
+            Out change = new Out();
+            assertThat(Allocation.of(() -> copy.describe(ref, value, change)))
+                    .as("the change")
+                    .isLessThan(value.length + Bytes.HUGE);
+            assertThat(Allocation.of(() -> copy.apply(copy.stamp() + 1, change.array(), 0, change.size())))
+                    .as("the table's value")
+                    .isLessThan(value.length + Bytes.HUGE);
+        }
+        put(copy, ref(2), bytes(random, 100));
+        rig.settle();
+        rig.disk.powerCut(random);
+        Store reopened = new Rig(rig.disk).store;
+        assertThat(reopened.damage()).isNull();
+        assertThat(state(reopened)).isEqualTo(state(rig.store));
     }
 
     @Test

@@ -1,0 +1,79 @@
+package dev.weft.store;
+
+import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Gathers the records of one {@link LogFrame}, behind room for its header. A huge body stays in its own array. */
+final class FrameBuffer {
+    private static final int FIRST_BYTES = 256;
+    private static final int MAX_KEPT_BYTES = 1 << 20;
+
+    /** All up to the end of the last huge body. */
+    private final List<Slice> earlier = new ArrayList<>();
+
+    private int earlierBytes;
+    private Out latest = new Out(FIRST_BYTES);
+
+    FrameBuffer() {
+        clear();
+    }
+
+    void add(RecordType type, int shard, long stamp, Slice body) {
+        type.writeHead(latest, shard, stamp, body.length());
+        if (body.length() <= Bytes.HUGE) {
+            latest.raw(body.array(), body.offset(), body.length());
+        } else {
+            earlierBytes = Math.addExact(size(), body.length());
+            earlier.add(Slice.of(latest));
+            earlier.add(body);
+            latest = new Out(FIRST_BYTES);
+        }
+    }
+
+    /** With the header. */
+    int size() {
+        return Math.addExact(earlierBytes, latest.size());
+    }
+
+    int recordBytes() {
+        return size() - LogFrame.HEADER;
+    }
+
+    void clear() {
+        earlier.clear();
+        earlierBytes = 0;
+        if (latest.array().length > MAX_KEPT_BYTES) {
+            latest = new Out(FIRST_BYTES);
+        }
+        latest.truncate(LogFrame.HEADER);
+    }
+
+    /** Fills in the header, and writes the frame to the disk. */
+    void commit(Disk.File file, long offset, long segment, int owner, long start, long floor) throws IOException {
+        List<Slice> parts = new ArrayList<>(earlier);
+        parts.add(Slice.of(latest));
+        new LogFrame(segment, FolderOwner.FORMAT, owner, start, floor, recordBytes(), checksum(parts))
+                .header()
+                .copyTo(parts.getFirst().array(), 0);
+        long at = offset;
+        for (Slice part : parts) {
+            file.write(at, part.array(), part.offset(), part.length());
+            at += part.length();
+        }
+        file.sync();
+    }
+
+    private static int checksum(List<Slice> parts) {
+        var crc = new CRC32C();
+        int skipped = LogFrame.HEADER;
+        for (Slice part : parts) {
+            crc.update(part.array(), part.offset() + skipped, part.length() - skipped);
+            skipped = 0;
+        }
+        return (int) crc.getValue();
+    }
+}

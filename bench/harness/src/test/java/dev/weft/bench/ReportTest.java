@@ -68,6 +68,8 @@ class ReportTest {
         conclude(flooded.plus(ReportFile.read(dir.resolve("other"))));
         assertThat(output.toString(StandardCharsets.UTF_8))
                 .contains("violation: a write was lost", "wrong_counter=1 late_interrupt=101");
+        assertThat(output.toString(StandardCharsets.UTF_8).lines().filter("violation: late"::equals))
+                .hasSize(5);
     }
 
     @Test

@@ -22,25 +22,38 @@ public final class Violations {
         LATE_INTERRUPT
     }
 
-    private final List<String> examples = new ArrayList<>();
     private final Map<Kind, Long> kinds = new TreeMap<>();
-    private long count;
+    private final List<String> examples = new ArrayList<>();
+
+    /** A report file may lack this. Its examples are then all kept. */
+    private final Map<String, Kind> kindOfExample = new TreeMap<>();
 
     public void add(Kind kind, String what) {
-        count++;
-        if (kinds.merge(kind, 1L, Long::sum) <= EXAMPLES) {
-            examples.add(what);
-        }
+        kinds.merge(kind, 1L, Long::sum);
+        offer(kind, what);
     }
 
     public void addAll(Violations other) {
-        examples.addAll(other.examples);
         other.kinds.forEach((kind, more) -> kinds.merge(kind, more, Long::sum));
-        count += other.count;
+        for (String example : other.examples) {
+            Kind kind = other.kindOfExample.get(example);
+            if (kind == null) {
+                examples.add(example);
+            } else {
+                offer(kind, example);
+            }
+        }
+    }
+
+    private void offer(Kind kind, String example) {
+        if (examples.stream().filter(kept -> kindOfExample.get(kept) == kind).count() < EXAMPLES) {
+            examples.add(example);
+            kindOfExample.put(example, kind);
+        }
     }
 
     public long count() {
-        return count;
+        return kinds.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public List<String> examples() {

@@ -26,7 +26,7 @@ final class Pacer {
 
     private final DoubleConsumer onCoreWait;
     private @Nullable OsThread sampled;
-    private OsThread.Usage usage = OsThread.Usage.NONE;
+    private Proc.Usage usage = Proc.Usage.NONE;
     private long windowStartNanos;
     private int batches;
     private int stretches;
@@ -71,7 +71,7 @@ final class Pacer {
     }
 
     private double sample(OsThread leader) {
-        OsThread.Usage before = usage;
+        Proc.Usage before = usage;
         usage = leader.usage();
         if (leader != sampled) {
             sampled = leader;

@@ -1,7 +1,7 @@
 package dev.weft.member;
 
+import dev.weft.loop.Proc;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,9 +26,6 @@ public final class JvmPriorities {
     private static final int WARM_SHARE = 20;
     private static final long LOOK_NANOS = 2_000_000_000L;
     private static final Path PROCESS = Path.of("/proc/self");
-
-    /** Of the fields after the name in proc_pid_stat(5). */
-    private static final int NICE_FIELD = 16;
 
     private JvmPriorities() {}
 
@@ -67,17 +64,13 @@ public final class JvmPriorities {
 
     private static long optimiserNanos() {
         return threads(OPTIMISER).stream()
-                .map(thread -> read(thread.resolve("schedstat")))
-                .filter(times -> !times.isEmpty())
-                .mapToLong(times -> Long.parseLong(times.substring(0, times.indexOf(' '))))
+                .mapToLong(thread -> Proc.usage(thread).runNanos())
                 .sum();
     }
 
     /** Threads that these start later inherit the rank. */
     private static void lower(List<String> names) {
-        String stat = read(PROCESS.resolve("stat"));
-        int niceness =
-                Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD]);
+        int niceness = Proc.stat(PROCESS).map(Proc.Stat::niceness).orElse(0);
         List<String> command = new ArrayList<>(List.of("renice", Integer.toString(niceness + NICER_BY), "-p"));
         threads(names).forEach(thread -> command.add(String.valueOf(thread.getFileName())));
         try {
@@ -93,19 +86,12 @@ public final class JvmPriorities {
 
     private static List<Path> threads(List<String> names) {
         try (Stream<Path> all = Files.list(PROCESS.resolve("task"))) {
-            return all.filter(thread -> names.stream().anyMatch(read(thread.resolve("comm"))::startsWith))
+            return all.filter(thread -> Proc.stat(thread)
+                            .filter(stat -> names.stream().anyMatch(stat.name()::startsWith))
+                            .isPresent())
                     .toList();
         } catch (IOException e) {
             return List.of(); // it only steers
-        }
-    }
-
-    /** Empty if the thread has ended. */
-    private static String read(Path file) {
-        try {
-            return Files.readString(file, StandardCharsets.ISO_8859_1);
-        } catch (IOException ended) {
-            return "";
         }
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads that begin on this member: admits and starts them, and tells others how they ended. */
 final class Origin {
+    final StartQueue waiting;
 
     private final Site site;
     private final Obituaries obituaries = new Obituaries();
@@ -28,6 +29,7 @@ final class Origin {
 
     Origin(Site site) {
         this.site = site;
+        this.waiting = new StartQueue(site);
         this.joinedNanos = site.loop.nanoTime();
         this.admission = new Admission(joinedNanos);
     }
@@ -43,6 +45,10 @@ final class Origin {
 
     /** Overload is met here, where a thread starts, and never in mid-chain. */
     boolean admits() {
+        return waiting.isEmpty() && hasRoom();
+    }
+
+    boolean hasRoom() {
         return admission.admits(site.loop.nanoTime()) && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
     }
 

@@ -33,25 +33,35 @@ final class OtherThreads {
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            Optional<Life> started = current.await(site -> site.origin.admits()
-                    ? Optional.of(site.origin.start(name, task, encoder, tried))
-                    : Optional.empty());
+            Function<Site, Life> start = site -> site.origin.start(name, task, encoder, tried);
+            Optional<Life> started = current.await(
+                            site -> site.origin.admits() ? Optional.of(start.apply(site)) : Optional.<Life>empty())
+                    .or(() -> startInTurn(asked, start));
             if (started.isPresent()) {
                 return started.get();
             }
-            long waited = loop.nanoTime() - asked;
-            if (waited > Limits.START_WAIT_NANOS) {
+            if (loop.nanoTime() - asked > Limits.START_WAIT_NANOS) {
                 throw new RefusedError(
                         "Weft.start found no room for 30 s: the cluster is overloaded, or this process has "
                                 + Limits.LIVE_THREADS + " live threads, which is the limit. Start fewer at a time.");
             }
-            try {
-                // Thousands may be waiting, and their tries would take the cores that the backlog needs.
-                runtime.strand().pause(Math.clamp(waited / 4, Limits.MILLI, Limits.TICK_NANOS));
-            } catch (ThreadFailedError e) {
+        }
+    }
+
+    /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
+    private Optional<Life> startInTurn(long askedNanos, Function<Site, Life> start) {
+        StartQueue.Ticket ticket = null;
+        try {
+            Strand strand = runtime.strand();
+            ticket = new StartQueue.Ticket(strand, askedNanos, start);
+            strand.await(ticket);
+        } catch (ThreadFailedError e) {
+            if (ticket == null || ticket.life == null) {
                 beforeActingOnAnother();
+                return Optional.empty();
             }
         }
+        return Optional.ofNullable(ticket.life);
     }
 
     void interrupt(ThreadId thread) {

@@ -1,0 +1,50 @@
+package dev.weft.thread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class StartQueueTest {
+    private static final int STARTERS = 300;
+    private static final int DEAD = 7;
+
+    @Test
+    void waitingStartsAreMadeOnceAndInOrderButNotForTheDead() {
+        List<Integer> made = new CopyOnWriteArrayList<>();
+        List<StartQueue.Ticket> tickets = new ArrayList<>();
+        CompletableFuture<Boolean> last = new CompletableFuture<>();
+        try (LoneNode node = new LoneNode()) {
+            node.underLock(site -> {
+                Strand living = site.origin.attach();
+                Strand dead = site.origin.attach();
+                for (int i = 0; i < STARTERS; i++) {
+                    int number = i;
+                    tickets.add(new StartQueue.Ticket(i == DEAD ? dead : living, site.loop.nanoTime(), here -> {
+                        made.add(number);
+                        return here.origin.start(
+                                null, () -> number == STARTERS - 1 && last.complete(true), _ -> Reply.EMPTY, 0);
+                    }));
+                    assertThat(tickets.getLast().getAsBoolean()).isFalse();
+                }
+                assertThat(site.origin.admits()).as("a newcomer may pass").isFalse();
+                site.origin.holdBack();
+                dead.thread = null;
+                site.fence.kill(dead, "by the test");
+            });
+            last.join();
+            node.underLock(_ -> assertThat(tickets).allMatch(StartQueue.Ticket::getAsBoolean));
+        }
+        assertThat(made)
+                .isEqualTo(IntStream.range(0, STARTERS)
+                        .filter(i -> i != DEAD)
+                        .boxed()
+                        .toList());
+    }
+}

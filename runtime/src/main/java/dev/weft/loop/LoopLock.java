@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -9,6 +10,12 @@ import java.util.concurrent.locks.ReentrantLock;
 final class LoopLock implements Loop.Held {
     /** The lock is held for well under a microsecond at a time, unless its holder has lost its core. */
     private static final int SPINS = 200;
+
+    /**
+     * A release wakes only the first waiter, and the lock lies free until that one finds a core. Short of cores, a line of
+     * them takes hundreds of milliseconds to pass, so each also looks for itself this often.
+     */
+    private static final long LOOK_NANOS = 2_000_000;
 
     private final ReentrantLock lock = new ReentrantLock();
 
@@ -27,7 +34,17 @@ final class LoopLock implements Loop.Held {
                 return;
             }
         }
-        lock.lock();
+        boolean interrupted = false;
+        for (boolean held = false; !held; ) {
+            try {
+                held = lock.tryLock(LOOK_NANOS, TimeUnit.NANOSECONDS);
+            } catch (InterruptedException e) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

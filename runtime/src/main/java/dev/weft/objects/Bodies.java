@@ -126,6 +126,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public boolean isConstant(Ref ref) {
+        return catalog.typeOf(ref).isConstant;
+    }
+
+    @Override
     public byte[] failure(Throwable thrown) {
         return messages.threw(thrown);
     }

@@ -72,8 +72,7 @@ final class Causality {
         boolean busyWithIt = cell.saver == strand || cell.maker == strand;
         Deps both = strand.deps.union(cell.seen).filter(ledger.unsaved);
         if (strand.activeIn == cell || busyWithIt) {
-            strand.deps = both;
-            cell.seen = both;
+            share(strand, cell, both);
         }
         Deps doubtful = both.filter(ledger.doubtful);
         if (doubtful.any(ledger.lost)) {
@@ -87,16 +86,22 @@ final class Causality {
         if (!ledger.decided(strand, awaited)) {
             return false;
         }
-        strand.deps = both;
-        cell.seen = both;
+        share(strand, cell, both);
         return true;
+    }
+
+    /** A constant object passes nothing on but through its monitor and its existence, so a mere visitor gives it nothing. */
+    private static void share(Strand strand, Cell cell, Deps both) {
+        strand.deps = both;
+        if (!cell.constant || cell.holder == strand || cell.maker == strand || cell.saver == strand) {
+            cell.seen = both;
+        }
     }
 
     /** As {@link #meet}, for a strand that is on its way out. */
     static void part(Strand strand, Cell cell) {
         if (strand.deps != cell.seen) {
-            strand.deps = strand.deps.union(cell.seen);
-            cell.seen = strand.deps;
+            share(strand, cell, strand.deps.union(cell.seen));
         }
     }
 

@@ -125,6 +125,9 @@ final class Operations {
 
     /** Gives the cell a body, loaded or constructed, unless it has one. Then runs the action, under the lock. */
     private void make(Strand strand, Cell cell, Runnable then) {
+        if (cell.body == null) {
+            cell.constant = site.app.isConstant(cell.ref);
+        }
         boolean[] mine = {false};
         strand.await(() -> {
             if (!site.causality.meet(strand, cell)) {

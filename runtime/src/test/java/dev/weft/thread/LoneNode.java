@@ -51,6 +51,7 @@ final class LoneNode implements AutoCloseable {
     volatile Function<Frame, Byte> method = frame -> ((Counter) frame.body()).value;
 
     volatile Supplier<Counter> constructor = Counter::new;
+    volatile boolean constant;
     volatile boolean restoreFails;
     volatile boolean leased = true;
     volatile long peerSilenceNanos;
@@ -175,6 +176,7 @@ final class LoneNode implements AutoCloseable {
             case "sharing" -> arguments[2];
             case "differing" ->
                 ((Counter) arguments[0]).value == ((byte[]) arguments[1])[0] ? 0L : (Long) arguments[2] & 1;
+            case "isConstant" -> constant;
             case "concurrentFields" -> 0L;
             case "restore" -> {
                 if (restoreFails) {

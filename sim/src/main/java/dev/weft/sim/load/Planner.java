@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 
 /**
  * Makes up plans. Objects are shipments, then facilities, then gates, and monitors are taken in that order, so plans
- * never deadlock. Facilities are few and held briefly, so that threads often see each other's unsaved writes.
+ * never deadlock. Facilities are few and held briefly, so that threads often see each other's unsaved writes. After
+ * them come relays, which never change, and which plans only pass through.
  */
 final class Planner {
     static final int SHIPMENTS = 24;
@@ -17,9 +18,11 @@ final class Planner {
     private static final int GATES = 2;
     private static final int FIRST_GATE = SHIPMENTS + FACILITIES;
     static final int OBJECTS = FIRST_GATE + GATES;
+    private static final int RELAYS = 3;
 
-    private static final List<Ref> REFS =
-            IntStream.range(0, OBJECTS).mapToObj(i -> Ref.of("Thing", "" + i)).toList();
+    private static final List<Ref> REFS = IntStream.range(0, OBJECTS + RELAYS)
+            .mapToObj(i -> Ref.of("Thing", "" + i))
+            .toList();
 
     private final Timeline timeline;
 
@@ -29,6 +32,10 @@ final class Planner {
 
     static Ref ref(int object) {
         return REFS.get(object);
+    }
+
+    static boolean isRelay(Ref ref) {
+        return REFS.indexOf(ref) >= OBJECTS;
     }
 
     int anyGate() {
@@ -71,6 +78,21 @@ final class Planner {
         plan.root.add(Kind.CALL, gate).add(Kind.GIVE, gate);
     }
 
+    /** Sends from its origin or from a relay. A first visit makes the relay, since that write is one to wait for. */
+    void interrupter(Plan plan) {
+        Step at = plan.root;
+        if (timeline.chance(0.5)) {
+            int relay = anyRelay();
+            at.add(Kind.VISIT, relay);
+            at = at.add(Kind.VISIT, relay);
+        }
+        at.add(Kind.INTERRUPT, -1);
+    }
+
+    private int anyRelay() {
+        return OBJECTS + timeline.random.nextInt(RELAYS);
+    }
+
     void audit(Plan plan, int object) {
         plan.root.add(Kind.CALL, object).add(Kind.READ, object);
     }
@@ -92,7 +114,7 @@ final class Planner {
         }
         if (lowest < FIRST_GATE && depth > 0) {
             int facility = timeline.random.nextInt(lowest, Math.min(lowest + 4, FIRST_GATE));
-            Step inside = lock(at, facility);
+            Step inside = lock(timeline.chance(0.2) ? at.add(Kind.VISIT, anyRelay()) : at, facility);
             chain(inside, facility + 1, timeline.random.nextInt(depth));
             if (timeline.chance(0.3)) {
                 callBack(inside);

@@ -176,7 +176,7 @@ public final class Workload {
             later(timeline.between(0, life), () -> {
                 Plan interrupter = blank();
                 interrupter.target = plan;
-                interrupter.root.add(Step.Kind.INTERRUPT, -1);
+                planner.interrupter(interrupter);
                 launch(interrupter);
             });
         }

@@ -1,0 +1,76 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.COUNTER;
+import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Stamp;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Interrupt;
+import dev.weft.thread.Message.Return;
+import dev.weft.thread.Message.TellSaved;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A visitor passes through an object with an unsaved write behind it. Then another thread interrupts from in there. */
+@Timeout(60)
+class InheritedWritesTest {
+    private static final long UNSAVED = Stamp.of(1, 100);
+    private static final ThreadId VISITOR = new ThreadId(PEER, 1);
+    private static final ThreadId TARGET = new ThreadId(PEER, 2);
+
+    @Test
+    void anInterruptFromAConstantObjectDoesNotWaitForTheVisitorsWrite() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.constant = true;
+            visitThenInterrupt(node, _ -> 0);
+            assertThat(((Interrupt) node.next(Interrupt.class)).thread()).isEqualTo(TARGET);
+        }
+    }
+
+    @Test
+    void itWaitsIfTheVisitorTookTheMonitor() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.constant = true;
+            visitThenInterrupt(node, _ -> {
+                node.threads.enter(COUNTER);
+                node.threads.exit(COUNTER);
+                return 0;
+            });
+            assertSentOnlyOnceSaved(node);
+        }
+    }
+
+    @Test
+    void itWaitsIfTheObjectCanChange() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            visitThenInterrupt(node, _ -> 0);
+            assertSentOnlyOnceSaved(node);
+        }
+    }
+
+    private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
+        ended(node.call());
+        node.method = visit;
+        Baggage baggage = new Baggage(false, false, false, 0, Baggage.NONE, Deps.of(0, UNSAVED), Baggage.NONE);
+        node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        Deps carriedOn = ((Return) node.next(Return.class)).baggage().deps();
+        assertThat(carriedOn.any((_, stamp) -> stamp == UNSAVED)).isTrue();
+
+        node.method = _ -> {
+            node.threads.interrupt(TARGET);
+            return 0;
+        };
+        node.call();
+    }
+
+    private static void assertSentOnlyOnceSaved(LoneNode node) throws InterruptedException {
+        node.awaitTicks(3);
+        assertThat(node.hasSent(Interrupt.class)).isFalse();
+        node.hear(new TellSaved(new long[] {0, UNSAVED}));
+        assertThat(((Interrupt) node.next(Interrupt.class)).thread()).isEqualTo(TARGET);
+    }
+}

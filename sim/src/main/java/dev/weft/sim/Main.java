@@ -4,6 +4,7 @@ import dev.weft.sim.world.Timeline;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,8 +34,14 @@ public final class Main implements Callable<Integer> {
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "lose one machine of a cluster this large, in place of random faults")
+            description = "the cluster's size (default: what suits the scenario)")
     private int nodes;
+
+    @Option(
+            names = "--scenario",
+            paramLabel = "NAME",
+            description = "${COMPLETION-CANDIDATES} (default: RANDOM, or MACHINE_LOSS with --nodes)")
+    private @Nullable Scenario scenario;
 
     @Option(
             names = {"-h", "--help"},
@@ -54,7 +61,7 @@ public final class Main implements Callable<Integer> {
     private long simulatedMillis;
 
     public static void main(String[] args) {
-        System.exit(new CommandLine(new Main()).execute(args));
+        System.exit(new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
     }
 
     @Override
@@ -63,10 +70,11 @@ public final class Main implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     new CommandLine(this), "--seeds must be at least 1, and just 1 with --trace; --nodes at least 3");
         }
+        Scenario chosen = scenario != null ? scenario : nodes == 0 ? Scenario.RANDOM : Scenario.MACHINE_LOSS;
         if (trace) {
-            add(Simulation.run(from, nodes, out::println));
+            add(Simulation.run(from, chosen, nodes, out::println));
         } else {
-            Sweep.run(from, seeds, nodes, failFast, this::add);
+            Sweep.run(from, seeds, chosen, nodes, failFast, this::add);
         }
         out.println(summary());
         out.flush();

@@ -15,8 +15,8 @@ import dev.weft.sim.check.SurvivorsHaveTheirCauses;
 import dev.weft.sim.check.TokensRise;
 import dev.weft.sim.check.UnreleasedWritesAreUndone;
 import dev.weft.sim.cluster.Cluster;
-import dev.weft.sim.cluster.Shape;
 import dev.weft.sim.fault.Faults;
+import dev.weft.sim.fault.Scripts;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
@@ -39,7 +39,7 @@ final class Simulation {
     private static final long DRAIN_LIMIT_NANOS = 120 * Timeline.SECOND;
 
     private final long seed;
-    private final boolean large;
+    private final Scenario scenario;
     private final Timeline timeline;
     private final Workload workload;
     private final Cluster cluster;
@@ -47,13 +47,12 @@ final class Simulation {
     private final Faults faults;
     private final SurvivorsHaveTheirCauses causality;
 
-    /** With 0 nodes, the seed picks a small cluster and its faults. Otherwise that many lose one machine. */
-    private Simulation(long seed, int nodes, Timeline timeline) {
+    private Simulation(long seed, Scenario scenario, int nodes, Timeline timeline) {
         this.seed = seed;
-        this.large = nodes > 0;
+        this.scenario = scenario;
         this.timeline = timeline;
         workload = new Workload(timeline);
-        cluster = new Cluster(timeline, large ? Shape.large(nodes) : Shape.random(timeline), workload::application);
+        cluster = new Cluster(timeline, scenario.shape(nodes, timeline), workload::application);
         weather = new Weather(cluster);
         faults = new Faults(cluster, weather, workload);
         causality = new SurvivorsHaveTheirCauses(timeline);
@@ -76,13 +75,13 @@ final class Simulation {
         timeline.afterEveryEvent(workload::afterEvent);
     }
 
-    static Result run(long seed, int nodes, @Nullable Consumer<String> tracer) {
+    static Result run(long seed, Scenario scenario, int nodes, @Nullable Consumer<String> tracer) {
         Timeline timeline = new Timeline(seed, tracer);
         if (tracer != null) {
             TraceLogging.sendTo(timeline);
         }
         try {
-            return new Simulation(seed, nodes, timeline).run();
+            return new Simulation(seed, scenario, nodes, timeline).run();
         } finally {
             if (tracer != null) {
                 TraceLogging.sendTo(null);
@@ -114,11 +113,7 @@ final class Simulation {
             // Making an object waits for its saves, which would hide the races after it.
             workload.audit();
         }
-        if (large) {
-            faults.planMachineLoss(2 * Timeline.SECOND, 15 * Timeline.SECOND);
-        } else {
-            faults.planRandom();
-        }
+        scenario.script.accept(new Scripts(cluster, faults, workload));
         await(
                 faults::areOver,
                 FAULTS_LIMIT_NANOS,

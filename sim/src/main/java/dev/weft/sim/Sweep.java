@@ -10,12 +10,12 @@ final class Sweep {
     private Sweep() {}
 
     /** The listener hears one result at a time, in any order. With {@code failFast}, no seed starts after a violation. */
-    static void run(long from, long count, int nodes, boolean failFast, Consumer<Result> listener)
+    static void run(long from, long count, Scenario scenario, int nodes, boolean failFast, Consumer<Result> listener)
             throws InterruptedException {
         AtomicLong next = new AtomicLong(from);
         Runnable work = () -> {
             for (long seed = next.getAndIncrement(); seed - from < count; seed = next.getAndIncrement()) {
-                Result result = runOne(seed, nodes);
+                Result result = runOne(seed, scenario, nodes);
                 if (failFast && result.violation() != null) {
                     next.set(from + count);
                 }
@@ -33,9 +33,9 @@ final class Sweep {
         }
     }
 
-    private static Result runOne(long seed, int nodes) {
+    private static Result runOne(long seed, Scenario scenario, int nodes) {
         try {
-            return Simulation.run(seed, nodes, null);
+            return Simulation.run(seed, scenario, nodes, null);
         } catch (RuntimeException | Error e) {
             return new Result(seed, "NoException: " + e, 0, 0, 0, 0, 0);
         }

@@ -18,6 +18,7 @@ public final class Stack {
     public final SimProcess process;
     public final MembershipClient membership;
     public final @Nullable WatchedShards shards;
+    public final SlowLinks links;
     public final ThreadRuntime threads;
     public final Application application;
 
@@ -40,10 +41,11 @@ public final class Stack {
                 cluster.timeline.random.split());
         membership = layers.membership();
         shards = layers.shards() == null ? null : new WatchedShards(layers.shards());
+        links = new SlowLinks(layers.links(), process, membership);
         application = applications.apply(this);
         threads = new ThreadRuntime(
                 process,
-                layers.links(),
+                links,
                 membership,
                 shards,
                 new MonitorNames(new byte[0]),

@@ -41,7 +41,9 @@ public enum Fault {
     /** A controller's disk stalls, fails, or comes back old or empty. */
     CONTROLLER_DISK(3),
     /** An operator drains a node, and takes that back. */
-    DRAIN(3);
+    DRAIN(3),
+    /** A member keeps its lease and its links, but does not get round to the messages of threads. */
+    BACKLOG(0);
 
     private final int weight;
 

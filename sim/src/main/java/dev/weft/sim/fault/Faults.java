@@ -1,6 +1,5 @@
 package dev.weft.sim.fault;
 
-import dev.weft.membership.View;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
@@ -55,7 +54,7 @@ public final class Faults {
     }
 
     /** Plans several faults. Each comes at once, during the recovery from the last, or well after it. */
-    public void planRandom() {
+    void planRandom() {
         long at = timeline.between(0, 2 * Timeline.SECOND);
         backUpDisks();
         for (int left = timeline.random.nextInt(3, 7); left > 0; left--) {
@@ -66,21 +65,23 @@ public final class Faults {
         }
     }
 
-    /** Plans the loss of the machine that serves a hot object. */
-    public void planMachineLoss(long delayNanos, long nanos) {
-        View view = Objects.requireNonNull(cluster.clients.getFirst().stack())
-                .membership
-                .view();
-        long primary =
-                view.shards().primary(workload.hotObject().shard(view.shards().count()));
-        String name = Objects.requireNonNull(view.member(primary)).machine();
-        plan(
-                Fault.MACHINE,
-                delayNanos,
-                nanos,
-                () -> powerCut(cluster.machines.stream()
-                        .filter(machine -> machine.name.equals(name))
-                        .toList()));
+    /** Strikes now, as a script says. The start gives what heals it. */
+    void strike(Fault fault, List<? extends Host> hosts, long nanos, Supplier<Runnable> start) {
+        pending++;
+        strike(fault, nanos, () -> new Strike(hosts, false, start));
+    }
+
+    void planPowerCut(Machine machine, long delayNanos, long nanos) {
+        plan(Fault.MACHINE, delayNanos, nanos, () -> powerCut(List.of(machine)));
+    }
+
+    /** The faults are not over until this step of a script has run. */
+    void after(long delayNanos, Runnable step) {
+        pending++;
+        timeline.after(delayNanos, () -> {
+            pending--;
+            step.run();
+        });
     }
 
     /** The fault lands in a burst of plans. */
@@ -165,6 +166,7 @@ public final class Faults {
                 new Strike(List.of(node), false, () -> kill(List.of(node), () -> loseDisk(fault, node)));
             case CONTROLLER_MAJORITY -> controllerMajority();
             case CONTROLLER_DISK -> controllerDisk(anyController());
+            case BACKLOG -> throw new IllegalArgumentException("only a script has " + fault);
             case DRAIN -> new Strike(List.of(), true, () -> operator.drain(node));
         };
     }
@@ -211,7 +213,7 @@ public final class Faults {
         return leader != null && timeline.chance(0.5) ? leader : timeline.any(cluster.controllers);
     }
 
-    private static Runnable kill(List<? extends Host> hosts, Runnable meanwhile) {
+    static Runnable kill(List<? extends Host> hosts, Runnable meanwhile) {
         hosts.forEach(Host::kill);
         meanwhile.run();
         return () -> hosts.forEach(Host::start);
@@ -224,7 +226,7 @@ public final class Faults {
         });
     }
 
-    private static Runnable pause(Host host) {
+    static Runnable pause(Host host) {
         SimProcess process = host.process();
         if (process == null) {
             return () -> {};

@@ -20,7 +20,7 @@ final class Planner {
     static final int OBJECTS = FIRST_GATE + GATES;
     private static final int RELAYS = 3;
 
-    private static final List<Ref> REFS = IntStream.range(0, OBJECTS + RELAYS)
+    static final List<Ref> REFS = IntStream.range(0, OBJECTS + RELAYS)
             .mapToObj(i -> Ref.of("Thing", "" + i))
             .toList();
 

@@ -109,6 +109,23 @@ public final class Workload {
         return Planner.ref(Planner.SHIPMENTS);
     }
 
+    public List<Ref> objects() {
+        return Planner.REFS;
+    }
+
+    /** Starts a thread that calls from each object into the next, takes no lock, and sleeps in the last. */
+    public Plan sleepAtEndOf(List<Ref> chain, MemberHost origin, long nanos) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        Step at = plan.root;
+        for (Ref ref : chain) {
+            at = at.add(Step.Kind.VISIT, objects().indexOf(ref));
+        }
+        at.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        launch(plan, origin);
+        return plan;
+    }
+
     public int started() {
         return plans.size();
     }
@@ -216,7 +233,11 @@ public final class Workload {
     }
 
     private void launch(Plan plan) {
-        Stack stack = timeline.any(origins).stack();
+        launch(plan, timeline.any(origins));
+    }
+
+    private void launch(Plan plan, MemberHost origin) {
+        Stack stack = origin.stack();
         if (stack == null || !stack.process.isRunning()) {
             return;
         }

@@ -1,0 +1,30 @@
+package dev.weft.sim;
+
+import dev.weft.sim.cluster.Shape;
+import dev.weft.sim.fault.Scripts;
+import dev.weft.sim.world.Timeline;
+import java.util.function.Consumer;
+
+/** What a run does to its cluster. In all but the first, the seed varies only the load and the timing. */
+@SuppressWarnings("ImmutableEnumChecker") // a script is a method reference
+enum Scenario {
+    RANDOM(0, Scripts::random),
+    MACHINE_LOSS(100, Scripts::machineLoss),
+    CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
+    SLOW_MEMBER(40, Scripts::slowMember),
+    SHORT_LAPSE(40, Scripts::shortLapse);
+
+    private final int usualNodes;
+    final Consumer<Scripts> script;
+
+    Scenario(int usualNodes, Consumer<Scripts> script) {
+        this.usualNodes = usualNodes;
+        this.script = script;
+    }
+
+    /** With 0 nodes, the scenario picks the size. */
+    Shape shape(int nodes, Timeline timeline) {
+        int size = nodes == 0 ? usualNodes : nodes;
+        return size == 0 ? Shape.random(timeline) : Shape.large(size);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.weft.sim.cluster;
+
+import dev.weft.link.Links;
+import dev.weft.membership.Membership;
+import dev.weft.sim.world.SimProcess;
+import dev.weft.wire.In;
+import dev.weft.wire.Writable;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/** The thread runtime's links, whose messages can be made to queue as they do on a member that has too much to do. */
+public final class SlowLinks implements Links {
+    private final Links links;
+    private final SimProcess process;
+    private final Membership membership;
+    private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+    private boolean holding;
+
+    SlowLinks(Links links, SimProcess process, Membership membership) {
+        this.links = links;
+        this.process = process;
+        this.membership = membership;
+    }
+
+    /** Returns what lets the messages through again. */
+    public Runnable hold() {
+        holding = true;
+        return () -> process.execute(() -> {
+            holding = false;
+            while (!queued.isEmpty()) {
+                queued.remove().run();
+            }
+        });
+    }
+
+    @Override
+    public void handle(Lane lane, Handler handler) {
+        links.handle(lane, (from, message) -> {
+            if (!holding) {
+                handler.receive(from, message);
+                return;
+            }
+            int length = message.remaining();
+            int start = message.skip(length);
+            In copy = new In(Arrays.copyOfRange(message.array(), start, start + length));
+            long self = membership.self();
+            queued.add(() -> {
+                if (membership.self() == self && membership.view().member(from) != null) {
+                    handler.receive(from, copy);
+                }
+            });
+        });
+    }
+
+    @Override
+    public void send(long to, Lane lane, Writable message) {
+        links.send(to, lane, message);
+    }
+
+    @Override
+    public void sendUnwatched(long to, Lane lane, Writable message) {
+        links.sendUnwatched(to, lane, message);
+    }
+
+    @Override
+    public long backlog(long peer, Lane lane) {
+        return links.backlog(peer, lane);
+    }
+
+    @Override
+    public void expect(long peer, int change) {
+        links.expect(peer, change);
+    }
+
+    @Override
+    public long silenceNanos(long peer) {
+        return links.silenceNanos(peer);
+    }
+
+    @Override
+    public long overdueNanos(long peer) {
+        return links.overdueNanos(peer);
+    }
+}

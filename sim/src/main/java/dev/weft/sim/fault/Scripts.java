@@ -1,0 +1,154 @@
+package dev.weft.sim.fault;
+
+import static dev.weft.sim.world.Timeline.MILLI;
+import static dev.weft.sim.world.Timeline.SECOND;
+
+import dev.weft.membership.Membership;
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.ControllerHost;
+import dev.weft.sim.cluster.MemberHost;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.load.Plan;
+import dev.weft.sim.load.Workload;
+import dev.weft.sim.world.Host;
+import dev.weft.sim.world.Timeline;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Faults in a set order, each with what must come of it besides the invariants. */
+public final class Scripts {
+    private static final long SLEEP_NANOS = 40 * SECOND;
+
+    private final Cluster cluster;
+    private final Timeline timeline;
+    private final Faults faults;
+    private final Workload workload;
+
+    public Scripts(Cluster cluster, Faults faults, Workload workload) {
+        this.cluster = cluster;
+        this.timeline = cluster.timeline;
+        this.faults = faults;
+        this.workload = workload;
+    }
+
+    public void random() {
+        faults.planRandom();
+    }
+
+    /** The machine that serves a hot object loses power. */
+    public void machineLoss() {
+        faults.planPowerCut(owner(workload.hotObject()).machine, 2 * SECOND, 15 * SECOND);
+    }
+
+    /**
+     * A node of an old chain freezes, and then its caller is lost. Meanwhile the controllers lose their leader and their
+     * majority. The error is due 5 s after the first fault.
+     */
+    public void chainLostInTurn() {
+        List<Ref> chain = objectsApart(timeline.random.nextInt(2, 4));
+        Plan plan = workload.sleepAtEndOf(chain, cluster.clients.getFirst(), SLEEP_NANOS);
+        faults.after(timeline.between(3 * SECOND, 4 * SECOND), () -> {
+            MemberHost caller = owner(chain.get(0));
+            pause(owner(chain.get(1)), 9 * SECOND);
+            faults.after(timeline.between(0, 3 * SECOND), () -> {
+                if (timeline.chance(0.5)) {
+                    kill(caller, 9 * SECOND);
+                } else {
+                    pause(caller, 9 * SECOND);
+                }
+            });
+            ControllerHost leader = Objects.requireNonNull(cluster.leader());
+            ControllerHost other = cluster.controllers.get((cluster.controllers.indexOf(leader) + 1) % 3);
+            faults.after(timeline.between(SECOND, 4 * SECOND), () -> pause(leader, 9 * SECOND));
+            faults.after(timeline.between(2 * SECOND, 4 * SECOND), () -> pause(other, 9 * SECOND));
+            faults.after(5 * SECOND, () -> expect(plan.isDone(), "P6", plan + " has no error after 5 s"));
+        });
+    }
+
+    /** Two nodes die in turn, and every member has a thread to stop on one that is too slow to answer. Only it must go. */
+    public void slowMember() {
+        List<Ref> objects = objectsApart(3);
+        List<MemberHost> struck = objects.stream().map(this::owner).toList();
+        for (MemberHost member : cluster.members) {
+            if (!struck.contains(member)) {
+                workload.sleepAtEndOf(objects.subList(0, 2), member, SLEEP_NANOS);
+                mustStay(member);
+            }
+        }
+        MemberHost slow = struck.getFirst();
+        long incarnation = stack(slow).membership.self();
+        faults.after(3 * SECOND, () -> {
+            faults.strike(Fault.BACKLOG, List.of(slow), 35 * SECOND, stack(slow).links::hold);
+            kill(struck.get(1), 35 * SECOND);
+        });
+        faults.after(5 * SECOND, () -> kill(struck.get(2), 33 * SECOND));
+        faults.after(
+                18 * SECOND, () -> expect(view().isFenced(incarnation), "Progress", "the barrier still waits for " + slow));
+    }
+
+    /** The controllers stall for so long that every lease lapses, but not for so long that a member gives up. */
+    public void shortLapse() {
+        List<Ref> chain = objectsApart(3);
+        List<Plan> plans = cluster.members.stream()
+                .map(member -> workload.sleepAtEndOf(chain, member, SLEEP_NANOS))
+                .toList();
+        faults.after(timeline.between(3 * SECOND, 5 * SECOND), () -> {
+            cluster.controllers.forEach(controller -> pause(controller, 3_100 * MILLI));
+            faults.after(
+                    10 * SECOND, () -> plans.forEach(plan -> expect(!plan.isDone(), "Progress", plan + " has failed")));
+        });
+    }
+
+    private void pause(Host host, long nanos) {
+        faults.strike(Fault.PAUSE, List.of(host), nanos, () -> Faults.pause(host));
+    }
+
+    private void kill(Host host, long nanos) {
+        faults.strike(Fault.KILL, List.of(host), nanos, () -> Faults.kill(List.of(host), () -> {}));
+    }
+
+    private void mustStay(MemberHost member) {
+        stack(member).membership.listen(new Membership.Listener() {
+            @Override
+            public void expelled(String reason) {
+                timeline.fail("Progress", "a healthy member was lost: " + reason);
+            }
+        });
+    }
+
+    private void expect(boolean holds, String invariant, String otherwise) {
+        if (!holds) {
+            timeline.fail(invariant, otherwise);
+        }
+    }
+
+    /** Objects that different nodes serve. */
+    private List<Ref> objectsApart(int count) {
+        Set<MemberHost> owners = new HashSet<>();
+        return workload.objects().stream()
+                .filter(ref -> owners.add(owner(ref)))
+                .limit(count)
+                .toList();
+    }
+
+    private MemberHost owner(Ref ref) {
+        long primary = view().shards().primary(ref.shard(view().shards().count()));
+        String name = Objects.requireNonNull(view().member(primary)).name();
+        return cluster.nodes.stream()
+                .filter(node -> node.name.equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private View view() {
+        return stack(cluster.clients.getFirst()).membership.view();
+    }
+
+    private static Stack stack(MemberHost member) {
+        return Objects.requireNonNull(member.stack());
+    }
+}

@@ -1,39 +1,36 @@
 package dev.weft.thread;
 
 import dev.weft.membership.View;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 
 /**
  * Finds the threads that an eviction kills, or that others say are dead, for {@link Fence}. There may be tens of
- * thousands, so the search goes in slices, between which interrupts and leases get through.
+ * thousands, so the search goes in {@link Slices}.
  *
  * <p>For a thread that has not been reached yet, it is as if the view or the message were late: the member reports
  * nothing until the search is over, and others refuse any call whose footprint names the evicted member.
  */
 final class Casualties {
-    private static final long SLICE_NANOS = 4 * Limits.MILLI;
-
     private record Notice(long from, Message.Dead message) {}
 
     private final Site site;
-    private final ArrayDeque<Notice> notices = new ArrayDeque<>();
-    private final ArrayDeque<Strand> unsearched = new ArrayDeque<>();
+    private final Slices<Notice> notices;
+    private final Slices<Strand> search;
     private Collection<View.Member> members = List.of();
-    private boolean sliceDue;
 
-    Casualties(Site site) {
+    Casualties(Site site, Fence fence) {
         this.site = site;
+        notices = new Slices<>(site, notice -> fence.believe(notice.from, notice.message), fence::checkSoon);
+        search = new Slices<>(site, this::examine, fence::checkSoon);
     }
 
     boolean areAllFound() {
-        return unsearched.isEmpty() && notices.isEmpty();
+        return !search.isUnderWay() && !notices.isUnderWay();
     }
 
     void told(long from, Message.Dead message) {
         notices.add(new Notice(from, message));
-        searchSoon();
     }
 
     /** Whether a member has gone since the last view. */
@@ -48,33 +45,8 @@ final class Casualties {
         if (anyGone && fenced) {
             site.trouble.noteFault();
             site.trouble.noteLoss();
-            unsearched.clear();
-            unsearched.addAll(site.strands.values());
-            search();
-        }
-    }
-
-    private void search() {
-        long start = site.loop.nanoTime();
-        while (!areAllFound() && site.loop.nanoTime() - start < SLICE_NANOS) {
-            if (unsearched.isEmpty()) {
-                Notice notice = notices.remove();
-                site.fence.believe(notice.from, notice.message);
-            } else {
-                examine(unsearched.remove());
-            }
-        }
-        searchSoon();
-    }
-
-    private void searchSoon() {
-        if (!areAllFound() && !sliceDue) {
-            sliceDue = true;
-            site.loop.schedule(0, () -> {
-                sliceDue = false;
-                search();
-                site.fence.checkSoon();
-            });
+            search.clear();
+            search.run(site.strands.values());
         }
     }
 

@@ -94,7 +94,7 @@ public final class Census implements Witness {
                 answer.add(presence(strand, query.withStack()));
             }
         };
-        Slices.forEach(site.loop, query.threads().iterator(), visit, answer::end);
+        new Slices<>(site, visit, answer::end).run(query.threads());
     }
 
     private static void queues(Site site, Answer answer) {
@@ -146,7 +146,7 @@ public final class Census implements Witness {
                 answer.add(lockState(rank.cell()));
             }
         };
-        Slices.scan(site, visit, () -> Slices.forEach(site.loop, best.iterator(), report, answer::end));
+        Slices.scan(site, visit, () -> new Slices<>(site, report, answer::end).run(best));
     }
 
     private static LockState lockState(Cell cell) {

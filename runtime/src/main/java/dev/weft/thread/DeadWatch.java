@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +42,6 @@ final class DeadWatch {
 
     private static final long LONGEST_STUCK_NANOS = 3_000 * Limits.MILLI;
 
-    /** Then a pass is finished in one go. Views may bring work faster than slices do it, and the barrier must end. */
-    private static final long LONGEST_PASS_NANOS = 200 * Limits.MILLI;
-
     private static final int LOGGED_THREADS = 5;
 
     private final Site site;
@@ -53,8 +52,13 @@ final class DeadWatch {
 
     private final Set<Strand> resting = new LinkedHashSet<>();
 
-    /** Those that rest and keep this member from reporting. */
-    private final Set<Strand> unaccounted = new HashSet<>();
+    /** Those that keep this member from reporting, and those that it will report as stuck, as of their last review. */
+    private final Set<Strand> unaccounted = new LinkedHashSet<>();
+
+    private final Map<Strand, View.Stuck> stuck = new LinkedHashMap<>();
+
+    /** Reviews the watched. A thread whose state changes meanwhile joins it, so at its end no review is out of date. */
+    private final Slices<Strand> pass;
 
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
     private final Set<ThreadId> stuckThreads = new HashSet<>();
@@ -64,13 +68,15 @@ final class DeadWatch {
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
     private long lastCheckNanos;
-    private boolean inPass;
     private long passStartNanos;
+    private boolean anyRuns;
+    private boolean anyUnwinds;
     private boolean attention;
 
     DeadWatch(Site site, Casualties casualties) {
         this.site = site;
         this.casualties = casualties;
+        pass = new Slices<>(site, this::review, this::passEnded);
     }
 
     /** Makes a thread that has just died notice it. */
@@ -102,15 +108,17 @@ final class DeadWatch {
             stuckInView = view.stuck();
             stuckMonitors.clear();
             stuckThreads.clear();
-            for (View.Stuck stuck : stuckInView) {
-                stuckMonitors.addAll(stuck.monitors());
-                stuckThreads.add(stuck.thread());
+            for (View.Stuck listed : stuckInView) {
+                stuckMonitors.addAll(listed.monitors());
+                stuckThreads.add(listed.thread());
             }
         }
         if (moved || stuckChanged) {
             watched.addAll(resting);
+            if (pass.isUnderWay()) {
+                pass.run(resting);
+            }
             resting.clear();
-            unaccounted.clear();
             if (pauseNanos() < CHECK_NANOS) {
                 check();
             } else {
@@ -134,7 +142,7 @@ final class DeadWatch {
             timer.cancel();
         }
         checkIsNear = nanos <= CHECK_NANOS;
-        timer = site.loop.schedule(nanos < CHECK_NANOS ? nanos : Math.max(nanos, pauseNanos()), () -> {
+        timer = site.loop.schedule(Math.max(nanos, pauseNanos()), () -> {
             checkIsNear = false;
             check();
         });
@@ -145,49 +153,42 @@ final class DeadWatch {
         return Math.min(Math.max(watched.size() * PAUSE_NANOS_PER_DEAD, measured), Limits.TICK_NANOS);
     }
 
-    /** What one check has found among the watched threads. */
-    private static final class Findings {
-        private final List<View.Stuck> stuck = new ArrayList<>();
-        private boolean allAccounted = true;
-        private boolean anyRuns;
-        private boolean anyUnwinds;
+    private void check() {
+        if (!pass.isUnderWay()) {
+            passStartNanos = site.loop.nanoTime();
+            anyRuns = false;
+            anyUnwinds = false;
+            pass.run(watched);
+        }
     }
 
-    private void check() {
-        long now = site.loop.nanoTime();
-        int dead = watched.size() + resting.size();
-        long stuckNanos = Math.min(Limits.STUCK_NANOS + dead * STUCK_NANOS_PER_DEAD, LONGEST_STUCK_NANOS);
-        Findings found = new Findings();
-        passStartNanos = inPass ? passStartNanos : now;
-        inPass = true;
-        int fewest = now - passStartNanos < LONGEST_PASS_NANOS ? watched.size() - Slices.SIZE : -1;
-        for (Strand strand : List.copyOf(watched)) {
-            if (watched.size() <= fewest) {
-                // The rest may run or be stuck, so nothing is reported before the next slice.
-                site.rollbacks.wipeStains();
-                scheduleCheck(Limits.MILLI);
-                return;
-            }
-            // One that is blocked in the runtime only awaits its turn. It is listed so that the barrier can end.
-            review(strand, now, strand.isBlocked() ? LONGEST_STUCK_NANOS : stuckNanos, found);
-        }
-        inPass = false;
+    private void passEnded() {
         site.rollbacks.wipeStains();
-        setAttention(found.anyRuns);
-        lastCheckNanos = site.loop.nanoTime() - now;
-        if (found.allAccounted && unaccounted.isEmpty() && casualties.areAllFound() && site.expelled() == null) {
-            report(site.view().fenceEpoch(), found.stuck);
+        setAttention(anyRuns && !watched.isEmpty());
+        lastCheckNanos = site.loop.nanoTime() - passStartNanos;
+        if (unaccounted.isEmpty() && casualties.areAllFound() && site.expelled() == null) {
+            report(site.view().fenceEpoch());
         }
         if (!watched.isEmpty() && !checkIsNear) {
-            scheduleCheck(found.anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
+            scheduleCheck(anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
         }
     }
 
-    private void review(Strand strand, long now, long stuckNanos, Findings found) {
+    /** One that is blocked in the runtime only awaits its turn. It is listed in the end, so that the barrier can end. */
+    private long stuckNanos(Strand strand) {
+        long nanos = Limits.STUCK_NANOS + (watched.size() + resting.size()) * STUCK_NANOS_PER_DEAD;
+        return strand.isBlocked() ? LONGEST_STUCK_NANOS : Math.min(nanos, LONGEST_STUCK_NANOS);
+    }
+
+    private void review(Strand strand) {
+        if (!watched.contains(strand)) {
+            return; // it joined the pass twice
+        }
         Death death = Objects.requireNonNull(strand.death);
+        long now = site.loop.nanoTime();
         View view = site.view();
         boolean inside = strand.isInside();
-        boolean overdue = now - death.atNanos > stuckNanos;
+        boolean overdue = now - death.atNanos > stuckNanos(strand);
         boolean graceOver = now - death.atNanos > Limits.GRACE_NANOS;
         boolean runs = inside || (strand.life != null && strand.life.runsOn());
         if (strand.life != null && (!runs || graceOver)) {
@@ -196,8 +197,8 @@ final class DeadWatch {
         if (runs && graceOver) {
             kick(strand, death);
         }
-        found.anyRuns |= runs;
-        found.anyUnwinds |= inside && !overdue;
+        anyRuns |= runs;
+        anyUnwinds |= inside && !overdue;
         if (!inside) {
             stopped(strand, death);
         } else if (overdue) {
@@ -215,12 +216,19 @@ final class DeadWatch {
         }
         boolean counts = death.epoch != 0 || death.holdsUpBarrier || site.expelled() != null;
         boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
-        found.allAccounted &= accounted || !counts;
+        if (counts && !accounted) {
+            unaccounted.add(strand);
+        } else {
+            unaccounted.remove(strand);
+        }
         if (inside || !death.stuckAt.isEmpty()) {
             if (accounted) {
-                found.stuck.add(new View.Stuck(strand.id, death.monitors));
+                stuck.put(strand, new View.Stuck(strand.id, death.monitors));
             }
-        } else if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
+            return;
+        }
+        stuck.remove(strand);
+        if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
             site.strands.remove(strand.id, strand);
             site.rollbacks.fenced(strand);
             if (!runs) {
@@ -229,17 +237,15 @@ final class DeadWatch {
         } else if (!runs) {
             watched.remove(strand);
             resting.add(strand);
-            if (counts && !accounted) {
-                unaccounted.add(strand);
-            }
         }
     }
 
     void watch(Strand strand) {
-        if (resting.remove(strand)) {
-            unaccounted.remove(strand);
-        }
+        resting.remove(strand);
         watched.add(strand);
+        if (pass.isUnderWay()) {
+            pass.add(strand);
+        }
         checkSoon();
     }
 
@@ -247,19 +253,17 @@ final class DeadWatch {
         return view.stableEpoch() >= death.epoch && !stuckThreads.contains(strand.id);
     }
 
-    private void report(long epoch, List<View.Stuck> stuck) {
-        if (epoch != reportedEpoch || !stuck.equals(reportedStuck)) {
-            if (!new HashSet<>(reportedStuck).containsAll(stuck)) {
+    private void report(long epoch) {
+        List<View.Stuck> list = List.copyOf(stuck.values());
+        if (epoch != reportedEpoch || !list.equals(reportedStuck)) {
+            if (!new HashSet<>(reportedStuck).containsAll(list)) {
                 LOG.warn(
                         "{} dead threads are stuck in library code, and keep their locks until they are out, such as {}",
-                        stuck.size(),
-                        stuck.stream()
-                                .limit(LOGGED_THREADS)
-                                .map(View.Stuck::thread)
-                                .toList());
+                        list.size(),
+                        list.stream().limit(LOGGED_THREADS).map(View.Stuck::thread).toList());
             }
             reportedEpoch = epoch;
-            reportedStuck = stuck;
+            reportedStuck = list;
             repeatReport();
         }
     }

@@ -42,7 +42,7 @@ final class Fence {
 
     Fence(Site site) {
         this.site = site;
-        casualties = new Casualties(site);
+        casualties = new Casualties(site, this);
         dead = new DeadWatch(site, casualties);
     }
 

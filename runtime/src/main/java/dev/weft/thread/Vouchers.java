@@ -67,11 +67,7 @@ final class Vouchers {
 
     /** As {@link #watch}, for a head that has just come. One that only passes through is seldom here at a tick. */
     void arrived(Strand strand, int delayMillis) {
-        Evidence evidence = watched.get(strand);
-        if (evidence != null && evidence.isEnough()) {
-            watched.remove(strand);
-            vouch(strand);
-        } else {
+        if (!vouchIf(hasEnoughEvidence(strand), strand)) {
             watch(strand, delayMillis);
         }
     }
@@ -92,11 +88,20 @@ final class Vouchers {
 
     /** The head of a watched thread begins an operation here. */
     void settingOut(Strand strand, Op op) {
+        vouchIf(op.isForShard() || hasEnoughEvidence(strand), strand);
+    }
+
+    private boolean hasEnoughEvidence(Strand strand) {
         Evidence evidence = watched.get(strand);
-        if (op.isForShard() || (evidence != null && evidence.isEnough())) {
+        return evidence != null && evidence.isEnough();
+    }
+
+    private boolean vouchIf(boolean earned, Strand strand) {
+        if (earned) {
             watched.remove(strand);
             vouch(strand);
         }
+        return earned;
     }
 
     void told(Underway underway) {

@@ -7,11 +7,8 @@ import dev.weft.model.Ref;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +19,7 @@ final class Calls {
     /** Among hundreds of nodes one is always behind for this long, and a warning from any stops an origin's starts. */
     private static final long SLOW_MOMENT_NANOS = 300 * Limits.MILLI;
 
-    /** A member without a lease may soon fall silent for good, and it alone can tell its callers of a lost callee. */
-    private static final long LAPSED_PATIENCE_NANOS = 2_000 * Limits.MILLI;
-
     private final Site site;
-
-    /** Outstanding calls, by callee. */
-    private final Long2IntOpenHashMap outstanding = new Long2IntOpenHashMap();
 
     /** Origins that have just been told to hold back. */
     private final LongOpenHashSet warned = new LongOpenHashSet();
@@ -112,7 +103,7 @@ final class Calls {
             }
             Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
             strand.outcall = call;
-            count(target, 1);
+            site.silences.count(target, 1);
             int delay = site.deadlines.leaving(strand, route);
             Baggage baggage = strand.depart();
             sendHead(
@@ -131,7 +122,7 @@ final class Calls {
             strand.outcall = call.outer;
             // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
             strand.footprint.truncate(entered ? call.footprint : call.footprintBefore);
-            count(call.target, -1);
+            site.silences.count(call.target, -1);
             strand.incoming = null;
             if (entered) {
                 strand.footprint.push(call.target, strand.nameOf(route.ref));
@@ -149,17 +140,13 @@ final class Calls {
         }
     }
 
-    private void count(long callee, int change) {
-        outstanding.addTo(callee, change);
-        site.expect(callee, change);
-    }
-
     void returned(long from, Return message) {
         Strand strand = site.strands.get(message.thread());
         if (strand == null || strand.death != null || strand.outcall == null || strand.outcall.target != from) {
             return;
         }
         strand.outcall.reply = message.reply();
+        site.silences.returned(from, strand.id);
         if (strand.held != null) {
             site.willUse(strand.held.ref); // its release probably comes next
         }
@@ -303,25 +290,5 @@ final class Calls {
             site.strands.remove(strand.id);
         }
         return false;
-    }
-
-    /** A caller's error does not wait for an eviction; only its locks do. */
-    void tick() {
-        long patience = site.lapsed ? LAPSED_PATIENCE_NANOS : Limits.PATIENCE_NANOS;
-        outstanding.values().removeIf((int count) -> count == 0);
-        for (long callee : outstanding.keySet().toLongArray()) {
-            site.trouble.waited(site.links.overdueNanos(callee));
-            if (site.links.silenceNanos(callee) > patience) {
-                String reason = site.nameOf(callee) + " has not answered " + site.nameOf(site.self) + " for over "
-                        + TimeUnit.NANOSECONDS.toSeconds(patience) + " s";
-                for (Strand strand : List.copyOf(site.strands.values())) {
-                    for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
-                        if (call.target == callee) {
-                            site.fence.kill(strand, reason);
-                        }
-                    }
-                }
-            }
-        }
     }
 }

@@ -39,6 +39,7 @@ sealed interface Message extends Writable {
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 17 -> new Underway(ThreadId.read(in));
+            case 29 -> new Doubt(ThreadId.read(in), in.varint(), in.count());
             case 30 -> new Chase(ThreadId.read(in));
             case 31 -> new Troubled();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
@@ -87,6 +88,15 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             thread.write(out.u8(30));
+        }
+    }
+
+    /** To the thread's origin: the sender's callee has been silent for that long. With 0, it takes that back. */
+    record Doubt(ThreadId thread, long callee, int silentMillis) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(29));
+            out.varint(callee).varint(silentMillis);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Chase;
 import dev.weft.thread.Message.Dead;
+import dev.weft.thread.Message.Doubt;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
@@ -50,6 +51,7 @@ final class Site {
     final Map<ThreadId, Strand> strands = new HashMap<>();
 
     final Calls calls = new Calls(this);
+    final Silences silences;
     final Operations operations = new Operations(this);
     final Monitors monitors = new Monitors(this);
     final Saves saves = new Saves(this);
@@ -89,6 +91,7 @@ final class Site {
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
+        this.silences = new Silences(this);
         this.trouble = new Trouble(this);
         this.deadlines = new Deadlines(this);
         this.vouchers = new Vouchers(this);
@@ -160,7 +163,7 @@ final class Site {
         }
         switch (message) {
             // The caller watches the link of an outstanding call, and a late interrupt is sent by other ways.
-            case Call _, Return _, Chase _, Underway _, Troubled _, Interrupt _, Overloaded _ ->
+            case Call _, Return _, Chase _, Doubt _, Underway _, Troubled _, Interrupt _, Overloaded _ ->
                 links.sendUnwatched(to, lane, message);
             default -> links.send(to, lane, message);
         }
@@ -178,6 +181,7 @@ final class Site {
             case Return returned -> calls.returned(from, returned);
             case Underway underway -> vouchers.told(underway);
             case Chase chase -> vouchers.chased(chase);
+            case Doubt doubt -> silences.told(from, doubt);
             case Troubled _ -> trouble.noteFault();
             case Overloaded _ -> {
                 origin.holdBack();
@@ -246,7 +250,7 @@ final class Site {
             return;
         }
         setLapsed(!membership.leased());
-        calls.tick();
+        silences.tick();
         ledger.tick();
         trouble.tick();
         deadlines.tick();

@@ -10,6 +10,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Chase;
+import dev.weft.thread.Message.Doubt;
 import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Troubled;
@@ -230,17 +231,38 @@ class HeldUpTest {
         }
     }
 
+    /** Without a lease it sends no probes, so the silence says nothing about the callee. */
     @Test
-    void oneWithoutALeaseGivesUpSoonerOnASilentCallee() throws Exception {
+    void oneWithoutALeaseHasTheUsualPatienceWithASilentCallee() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             Threads.Outcome call = node.call();
             node.next(Call.class);
-            node.peerSilenceNanos = 2_500 * Limits.MILLI;
+            node.peerSilenceNanos = 3_000 * Limits.MILLI;
+            node.leased = false;
             node.awaitTicks(3);
             assertThat(call.isDone()).isFalse();
-            node.leased = false;
+            node.peerSilenceNanos = 4_100 * Limits.MILLI;
             assertThat(ended(call).thrown()).hasMessageContaining("has not answered");
+        }
+    }
+
+    @Test
+    void anOriginKeepsTheTimeOfADoubtUntilItIsWithdrawn() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Threads.Outcome cleared = node.call();
+            node.next(Call.class);
+            Threads.Outcome doubted = node.call();
+            node.next(Call.class);
+            node.underLock(site -> {
+                site.silences.told(PEER, new Doubt(cleared.thread(), 99, 3_900));
+                site.silences.told(PEER, new Doubt(doubted.thread(), 99, 3_900));
+                site.silences.told(PEER, new Doubt(cleared.thread(), 99, 0));
+            });
+            assertThat(ended(doubted).thrown()).hasMessageContaining("has not answered");
+            node.hear(new Return(cleared.thread(), LoneNode.NO_BAGGAGE, Reply.done(new byte[] {7})));
+            assertThat(ended(cleared).value()).isEqualTo((byte) 7);
         }
     }
 

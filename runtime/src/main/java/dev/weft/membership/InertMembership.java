@@ -39,5 +39,8 @@ public abstract class InertMembership implements Membership {
     public void report(long epoch, List<View.Stuck> stuck) {}
 
     @Override
+    public void awaits(List<Long> peers) {}
+
+    @Override
     public void place(byte[] report) {}
 }

@@ -35,6 +35,9 @@ public interface Membership {
      */
     void report(long epoch, List<View.Stuck> stuck);
 
+    /** This member's report is held up by these peers, which have not answered for its dead threads. Repeated while so. */
+    void awaits(List<Long> peers);
+
     /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
     void place(byte[] report);
 

@@ -171,6 +171,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public void awaits(List<Long> peers) {
+        ask(outbox -> outbox.sayOncePerTick(new ToController.Awaits(peers)));
+    }
+
+    @Override
     public void place(byte[] report) {
         ask(outbox -> outbox.place(report));
     }

@@ -37,7 +37,7 @@ final class Outbox {
 
     private long sentByTickBefore;
 
-    /** The complaints and suspicions sent since the last tick. */
+    /** What {@link #sayOncePerTick} has sent since the last tick. */
     private final Set<ToController> saidThisTick = new HashSet<>();
 
     Outbox(Loop loop, Consumer<ToController> sender) {

@@ -25,6 +25,7 @@ public sealed interface ToController extends Writable {
             case 9 -> new Place(in.varint(), Codec.list(in, In::bytes));
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
+            case 12 -> new Awaits(Codec.numbers(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -93,6 +94,14 @@ public sealed interface ToController extends Writable {
 
         public void writeFields(Out out) {
             Codec.stuck(out.varint(serial).varint(epoch), stuck);
+        }
+    }
+
+    /** See {@link Membership#awaits}. */
+    record Awaits(List<Long> peers) implements ToController {
+        @Override
+        public void write(Out out) {
+            Codec.numbers(Codec.tag(out, 12), peers);
         }
     }
 

@@ -188,6 +188,10 @@ final class Fence {
         }
     }
 
+    void tick() {
+        dead.tick();
+    }
+
     void checkSoon() {
         dead.checkSoon();
     }

@@ -251,6 +251,7 @@ final class Site {
         }
         setLapsed(!membership.leased());
         silences.tick();
+        fence.tick();
         ledger.tick();
         trouble.tick();
         deadlines.tick();

@@ -8,29 +8,48 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static List<Result> sweep(int seeds, int nodes) throws InterruptedException {
+    private static List<Result> sweep(int seeds, Scenario scenario) throws InterruptedException {
         List<Result> results = new ArrayList<>();
-        Sweep.run(0, seeds, nodes, false, results::add);
+        Sweep.run(0, seeds, scenario, 0, false, results::add);
         results.sort(Comparator.comparingLong(Result::seed));
         return results;
     }
 
     private static List<String> trace(long seed) {
         List<String> lines = new ArrayList<>();
-        Simulation.run(seed, 0, lines::add);
+        Simulation.run(seed, Scenario.RANDOM, 0, lines::add);
         return lines;
     }
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() throws InterruptedException {
-        List<Result> results = sweep(500, 0);
+        List<Result> results = sweep(500, Scenario.RANDOM);
         assertThat(results).filteredOn(result -> result.violation() != null).isEmpty();
         assertThat(results).hasSize(500).allMatch(result -> result.faults() >= 3 && result.succeeded() > 0);
     }
 
     @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
-        assertThat(Simulation.run(0, 100, null).violation()).isNull();
+        assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation()).isNull();
+    }
+
+    @Test
+    void theErrorIsInTimeWhenAChainLosesTwoNodesAndTheControllersTheirMajority() throws InterruptedException {
+        assertPasses(100, Scenario.CHAIN_LOST_IN_TURN);
+    }
+
+    @Test
+    void theBarrierEvictsOnlyTheMemberThatAllWaitFor() throws InterruptedException {
+        assertPasses(2, Scenario.SLOW_MEMBER);
+    }
+
+    @Test
+    void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
+        assertPasses(4, Scenario.SHORT_LAPSE);
+    }
+
+    private static void assertPasses(int seeds, Scenario scenario) throws InterruptedException {
+        assertThat(sweep(seeds, scenario)).hasSize(seeds).allSatisfy(result -> assertThat(result.violation()).isNull());
     }
 
     @Test
@@ -44,8 +63,8 @@ class SimulationTest {
 
     @Test
     void aSeedRunsTheSameBesideOthersAndWhenTraced() throws InterruptedException {
-        for (Result result : sweep(20, 0)) {
-            assertThat(Simulation.run(result.seed(), 0, _ -> {})).isEqualTo(result);
+        for (Result result : sweep(20, Scenario.RANDOM)) {
+            assertThat(Simulation.run(result.seed(), Scenario.RANDOM, 0, _ -> {})).isEqualTo(result);
         }
     }
 }

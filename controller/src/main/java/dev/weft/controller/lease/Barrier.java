@@ -16,22 +16,23 @@ final class Barrier {
     /** Longer than it takes to evict a silent member that others' reports are waiting for. */
     private static final int REPORT_TICKS = Ticks.ofMillis(6_000);
 
-    /** A report waits for other members, so when many are missing, most are healthy and wait for a few slow ones. */
-    private static final int FEW_MISSING = 16;
-
-    private static final int CROWD_TICKS = Ticks.ofMillis(30_000);
-
     private final Watch watch;
+    private final Laggards laggards;
     private final Map<Long, ToController.Report> reports = new HashMap<>();
     private long fenceEpoch = -1;
     private long fencedAt;
 
     Barrier(Watch watch) {
         this.watch = watch;
+        laggards = new Laggards(watch);
     }
 
     void reported(long incarnation, ToController.Report report) {
         reports.merge(incarnation, report, (old, now) -> now.serial() > old.serial() ? now : old);
+    }
+
+    void awaited(long by, List<Long> peers) {
+        laggards.awaited(by, peers);
     }
 
     /** Ticks since this leader first saw the newest fence. */
@@ -66,12 +67,13 @@ final class Barrier {
             }
         }
         if (view.stableEpoch() == view.fenceEpoch()) {
+            laggards.clear();
             return verdicts;
         }
         if (missing.isEmpty() && jury.leasesOver(state.leaseWaits())) {
             verdicts.add(new Command.Stabilize(view.fenceEpoch()));
-        } else if (age(view) > (missing.size() > FEW_MISSING ? CROWD_TICKS : REPORT_TICKS)) {
-            missing.forEach(
+        } else if (age(view) > REPORT_TICKS) {
+            laggards.among(missing, state).forEach(
                     member -> verdicts.add(new Command.Evict(member, "it did not stop its dead threads in time")));
         }
         return verdicts;

@@ -75,6 +75,7 @@ final class Leadership {
             case PeerMessage.Submit(Command.Condemn condemn) -> condemnations.add(condemn);
             case PeerMessage.Submit(Command command) -> queued.add(command);
             case PeerMessage.Reported reported -> barrier.reported(reported.incarnation(), reported.report());
+            case PeerMessage.Awaited awaited -> barrier.awaited(awaited.by(), awaited.peers());
             case PeerMessage.Complained complaint -> complaints.add(complaint);
         }
         wake();

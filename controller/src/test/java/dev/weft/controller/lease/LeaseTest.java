@@ -189,17 +189,46 @@ class LeaseTest {
     }
 
     @Test
-    void aCrowdThatDoesNotReportGetsLonger() {
+    void aCrowdThatWaitsForOneMemberIsSparedThoughThatOneHasReported() {
         List<Member> crowd = IntStream.range(0, 20)
                 .mapToObj(i -> cluster.client("client-" + i, "app"))
                 .toList();
         cluster.settle();
+        List<Long> slow = List.of(a.client.self());
         crowd.forEach(member -> member.reports = false);
         b.client.condemn(new ThreadId(1, 1), "a test");
 
-        world.run(29_000);
-        assertThat(cluster.status().evictions()).isEmpty();
-        world.await(1_500, () -> crowd.stream().noneMatch(member -> member.expulsions.isEmpty()));
+        repeatFor(6_500, () -> crowd.forEach(member -> member.client.awaits(slow)));
+        assertThat(a.expulsions).singleElement().asString().contains("did not stop");
+        assertThat(cluster.status().evictions()).hasSize(1);
+    }
+
+    @Test
+    void oneThatAloneWaitsForAMemberThatHasReportedGoesItself() {
+        a.reports = false;
+        b.client.condemn(new ThreadId(1, 1), "a test");
+
+        repeatFor(6_500, () -> a.client.awaits(List.of(b.client.self())));
+        assertThat(a.expulsions).hasSize(1);
+        assertThat(cluster.status().evictions()).hasSize(1);
+    }
+
+    @Test
+    void aWaitThatHasEndedBlamesNobodyAndExcusesNothing() {
+        a.reports = false;
+        b.client.condemn(new ThreadId(1, 1), "a test");
+
+        repeatFor(2_500, () -> a.client.awaits(List.of(b.client.self())));
+        world.run(4_000);
+        assertThat(a.expulsions).hasSize(1);
+        assertThat(cluster.status().evictions()).hasSize(1);
+    }
+
+    private void repeatFor(int millis, Runnable action) {
+        for (int left = millis; left > 0; left -= 500) {
+            action.run();
+            world.run(500);
+        }
     }
 
     @Test

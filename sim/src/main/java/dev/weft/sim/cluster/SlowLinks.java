@@ -14,7 +14,9 @@ public final class SlowLinks implements Links {
     private final SimProcess process;
     private final Membership membership;
     private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
-    private boolean holding;
+    
+    /** The incarnation whose messages queue, or 0. */
+    private long holding;
 
     SlowLinks(Links links, SimProcess process, Membership membership) {
         this.links = links;
@@ -22,11 +24,11 @@ public final class SlowLinks implements Links {
         this.membership = membership;
     }
 
-    /** Returns what lets the messages through again. */
+    /** It ends with the incarnation. Returns what lets the messages through again. */
     public Runnable hold() {
-        holding = true;
+        holding = membership.self();
         return () -> process.execute(() -> {
-            holding = false;
+            holding = 0;
             while (!queued.isEmpty()) {
                 queued.remove().run();
             }
@@ -36,7 +38,7 @@ public final class SlowLinks implements Links {
     @Override
     public void handle(Lane lane, Handler handler) {
         links.handle(lane, (from, message) -> {
-            if (!holding) {
+            if (holding == 0 || holding != membership.self()) {
                 handler.receive(from, message);
                 return;
             }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the controllers have agreed, as of one epoch. Immutable. */
 public interface View {
+    /** See {@link #isLarge}. */
+    int FEW_MEMBERS = 32;
+
     /** Rises with every change. */
     long epoch();
 
@@ -23,7 +26,7 @@ public interface View {
 
     /** Whether two given members seldom talk, and some member is always having a slow moment. */
     default boolean isLarge() {
-        return members().size() > 32;
+        return members().size() > FEW_MEMBERS;
     }
 
     /** Null if that incarnation is evicted, has left, or joined after this view. */

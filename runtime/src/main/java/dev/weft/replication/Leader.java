@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import dev.weft.membership.View;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
@@ -31,6 +32,13 @@ final class Leader {
 
     private static final int UNSAVED_BYTES = 2 << 20;
     private static final long MOVE_PATIENCE_NANOS = 10_000_000_000L;
+
+    /**
+     * A node warms up only by serving, and is in one balancing hand-over at a time. In a large cluster nodes share full
+     * machines, so each such hand-over waits this long, and a cold node's load rises in steps.
+     */
+    private static final long PACE_NANOS = 4_000_000_000L;
+
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private enum Phase {
@@ -65,6 +73,7 @@ final class Leader {
     private long moveFloor = NOT_YET;
 
     private long moveProgressNanos;
+    private boolean paced;
     private int ownLineupsOwed;
 
     /** Any report that counts raises the revision, so a second for the same one could only be ignored. */
@@ -106,6 +115,9 @@ final class Leader {
         boolean newVoters = now.lineup() != entry.lineup();
         entry = now;
         stable = stableEpoch >= now.fence();
+        paced = now.successor() != Node.NONE
+                && layout.nodes().size() > View.FEW_MEMBERS
+                && !layout.nodes().get(self).draining();
         if (revised) {
             reported = false;
             moveFloor = NOT_YET;
@@ -343,7 +355,8 @@ final class Leader {
     /** All of the target must keep up, not just its quorum, as saves will wait for each to store the new lineup. */
     private boolean moveReady() {
         IntList needed = entry.target().isEmpty() ? IntList.of(entry.successor()) : entry.target();
-        if (!needed.intStream().allMatch(this::caughtUp)) {
+        boolean early = paced && site.loop.nanoTime() - moveProgressNanos < PACE_NANOS;
+        if (early || !needed.intStream().allMatch(this::caughtUp)) {
             return false;
         }
         moveFloor = Math.min(moveFloor, replica.stamp());
@@ -368,6 +381,8 @@ final class Leader {
                     .ifPresent(feed -> report(Kind.DISK_STALLED, feed.node));
         } else if (!entry.still() && site.loop.nanoTime() - moveProgressNanos > MOVE_PATIENCE_NANOS) {
             report(Kind.MOVE_STUCK, Node.NONE);
+        } else if (paced) {
+            reportNews();
         } else if (entry.still() && isOnlyWitness()) {
             reported = true;
             site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, saved));

@@ -9,8 +9,8 @@ import dev.weft.thread.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -267,7 +267,10 @@ final class DeadWatch {
                 LOG.warn(
                         "{} dead threads are stuck in library code, and keep their locks until they are out, such as {}",
                         list.size(),
-                        list.stream().limit(LOGGED_THREADS).map(View.Stuck::thread).toList());
+                        list.stream()
+                                .limit(LOGGED_THREADS)
+                                .map(View.Stuck::thread)
+                                .toList());
             }
             reportedEpoch = epoch;
             reportedStuck = list;

@@ -117,7 +117,11 @@ final class Silences {
             Set<ThreadId> told = doubted.get(call.target);
             if (silence > Limits.PATIENCE_NANOS || (silence > leastPatienceNanos() && isInOldCall(strand))) {
                 giveUp(strand, site.self, call.target);
-            } else if (told != null && silence > 0 && call.reply == null && strand.life == null && told.add(strand.id)) {
+            } else if (told != null
+                    && silence > 0
+                    && call.reply == null
+                    && strand.life == null
+                    && told.add(strand.id)) {
                 int millis = (int) Math.ceilDiv(silence, Limits.MILLI);
                 site.send(strand.id.origin(), new Doubt(strand.id, call.target, millis));
             }

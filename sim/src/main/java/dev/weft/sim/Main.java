@@ -31,10 +31,7 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--trace", description = "print all that happens, for one seed")
     private boolean trace;
 
-    @Option(
-            names = "--nodes",
-            paramLabel = "N",
-            description = "the cluster's size (default: what suits the scenario)")
+    @Option(names = "--nodes", paramLabel = "N", description = "the cluster's size (default: what suits the scenario)")
     private int nodes;
 
     @Option(
@@ -61,7 +58,9 @@ public final class Main implements Callable<Integer> {
     private long simulatedMillis;
 
     public static void main(String[] args) {
-        System.exit(new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+        System.exit(new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(args));
     }
 
     @Override

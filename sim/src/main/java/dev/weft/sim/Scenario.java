@@ -12,7 +12,8 @@ enum Scenario {
     MACHINE_LOSS(100, Scripts::machineLoss),
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
     SLOW_MEMBER(40, Scripts::slowMember),
-    SHORT_LAPSE(40, Scripts::shortLapse);
+    SHORT_LAPSE(40, Scripts::shortLapse),
+    COLD_RETURN(40, Scripts::coldReturn);
 
     private final int usualNodes;
     final Consumer<Scripts> script;

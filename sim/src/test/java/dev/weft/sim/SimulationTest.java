@@ -30,7 +30,8 @@ class SimulationTest {
 
     @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
-        assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation()).isNull();
+        assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
+                .isNull();
     }
 
     @Test
@@ -48,8 +49,15 @@ class SimulationTest {
         assertPasses(4, Scenario.SHORT_LAPSE);
     }
 
+    @Test
+    void aNodeThatReturnsToALargeClusterTakesItsShardsBackOneByOne() throws InterruptedException {
+        assertPasses(2, Scenario.COLD_RETURN);
+    }
+
     private static void assertPasses(int seeds, Scenario scenario) throws InterruptedException {
-        assertThat(sweep(seeds, scenario)).hasSize(seeds).allSatisfy(result -> assertThat(result.violation()).isNull());
+        assertThat(sweep(seeds, scenario))
+                .hasSize(seeds)
+                .allSatisfy(result -> assertThat(result.violation()).isNull());
     }
 
     @Test
@@ -64,7 +72,8 @@ class SimulationTest {
     @Test
     void aSeedRunsTheSameBesideOthersAndWhenTraced() throws InterruptedException {
         for (Result result : sweep(20, Scenario.RANDOM)) {
-            assertThat(Simulation.run(result.seed(), Scenario.RANDOM, 0, _ -> {})).isEqualTo(result);
+            assertThat(Simulation.run(result.seed(), Scenario.RANDOM, 0, _ -> {}))
+                    .isEqualTo(result);
         }
     }
 }

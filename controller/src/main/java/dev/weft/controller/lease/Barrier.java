@@ -73,8 +73,9 @@ final class Barrier {
         if (missing.isEmpty() && jury.leasesOver(state.leaseWaits())) {
             verdicts.add(new Command.Stabilize(view.fenceEpoch()));
         } else if (age(view) > REPORT_TICKS) {
-            laggards.among(missing, state).forEach(
-                    member -> verdicts.add(new Command.Evict(member, "it did not stop its dead threads in time")));
+            laggards.among(missing, state)
+                    .forEach(member ->
+                            verdicts.add(new Command.Evict(member, "it did not stop its dead threads in time")));
         }
         return verdicts;
     }

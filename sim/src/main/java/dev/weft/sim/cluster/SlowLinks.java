@@ -14,7 +14,7 @@ public final class SlowLinks implements Links {
     private final SimProcess process;
     private final Membership membership;
     private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
-    
+
     /** The incarnation whose messages queue, or 0. */
     private long holding;
 

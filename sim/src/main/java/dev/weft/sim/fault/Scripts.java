@@ -14,10 +14,12 @@ import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Timeline;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Faults in a set order, each with what must come of it besides the invariants. */
 public final class Scripts {
@@ -87,7 +89,8 @@ public final class Scripts {
         });
         faults.after(5 * SECOND, () -> kill(struck.get(2), 33 * SECOND));
         faults.after(
-                18 * SECOND, () -> expect(view().isFenced(incarnation), "Progress", "the barrier still waits for " + slow));
+                18 * SECOND,
+                () -> expect(view().isFenced(incarnation), "Progress", "the barrier still waits for " + slow));
     }
 
     /** The controllers stall for so long that every lease lapses, but not for so long that a member gives up. */
@@ -101,6 +104,27 @@ public final class Scripts {
             faults.after(
                     10 * SECOND, () -> plans.forEach(plan -> expect(!plan.isDone(), "Progress", plan + " has failed")));
         });
+    }
+
+    /** A node that is back from a power cut gets its share of the shards, but not all at once. */
+    public void coldReturn() {
+        MemberHost node = owner(workload.hotObject());
+        int share = cluster.shape.shards() / cluster.nodes.size();
+        faults.planPowerCut(node.machine, 0, 10 * SECOND);
+        for (int second = 0; second < 12; second++) {
+            int most = second / 3;
+            String early = node + " serves over " + most + " shards " + second + " s after its return";
+            faults.after((10 + second) * SECOND, () -> expect(served(node) <= most, "Progress", early));
+        }
+        faults.after(60 * SECOND, () -> expect(served(node) >= share - 1, "Progress", node + " lacks its share"));
+    }
+
+    private long served(MemberHost node) {
+        View view = view();
+        return IntStream.range(0, view.shards().count())
+                .mapToObj(shard -> view.member(view.shards().primary(shard)))
+                .filter(primary -> primary != null && primary.name().equals(node.name))
+                .count();
     }
 
     private void pause(Host host, long nanos) {
@@ -144,8 +168,13 @@ public final class Scripts {
                 .orElseThrow();
     }
 
+    /** The newest that any member has. */
     private View view() {
-        return stack(cluster.clients.getFirst()).membership.view();
+        return cluster.members.stream()
+                .filter(member -> member.stack() != null)
+                .map(member -> stack(member).membership.view())
+                .max(Comparator.comparingLong(View::epoch))
+                .orElseThrow();
     }
 
     private static Stack stack(MemberHost member) {

@@ -116,7 +116,7 @@ At 3,000 plans a second on 25 machines, a machine spent 0.6 cores in user code a
 **We ran the faults at 7,700 because the cluster kept up with it, and that left no slack.** Violations came at about one a second
 before any fault. From the sixth fault on, the backlog never quite drained. After the eighth, the busiest machine lost a node to its
 lease and another to the barrier, which then evicted 135 more at once. A member's report waits for the others that share a dead
-thread, so we think that most were only waiting; the logs do not show it. 8f04424 and d4994ce followed, untried at this size.
+thread, so we think that most were only waiting; the logs do not show it. The next section has what followed.
 
 The client was evicted too, and its 80,000 plans failed together. `bench`'s driver then blocked on the pipe to its dispatcher, and
 the run's counters were lost. What the cluster had saved through that collapse is therefore unchecked. The next run read every
@@ -132,11 +132,35 @@ Still open:
 
 - In both the second and the third round, healthy nodes were evicted just as a partition began or ended. This time it was one whole
   machine, whose tunnel sent fewer packets than it was given. That points at the test network, and does not prove it.
-- A leading controller grew from 240 MB to about 1 GB, while `weft status` was asked every 2 s. We did not learn whether that
-  is garbage or a leak.
 - Two sets of 25 machines differed by 66% in CPU per plan, so comparing 25 with 100 needs the same machines.
+
+## After the third round
+
+None of this has run on real machines.
+
+**The barrier.** The first answer gave everybody 30 s when over 16 reports were missing. That only put off the same eviction, and
+kept the lost shards unserved meanwhile. Now a member names the peers that it waits for. In `slow_member` at 400 nodes the barrier
+was still open 15 s after the first kill in 4 of 4 seeds; with the names, only the slow node went in all four.
+
+The first version let a tie fall on the awaited member. A node that read none of its messages then named a healthy peer, and
+got it evicted. A tie now falls on the one that owes a report. Passing these waits to the judge of broken links was weighed,
+but that prefers to evict a client, with all its threads.
+
+**A returning node** served shards within a second of its start in the simulation. Waiting until it is warm cannot work, since
+serving is what warms it. The planner cannot pace it either: it has no clock, and must replay old logs to the same map. So the giving
+primary waits 4 s before it calls a hand-over ready. That number is a guess.
+
+**The leader's memory.** Three real controllers ran for four minutes on four shared cores, with 400 members in one process. Those
+condemned 400 threads a second, one was evicted every 10 s, and the status was read every 2 s. One run each:
+
+| the leader | largest heap | most resident | live at the end | pauses: p50, p99 ms | in pauses |
+| --- | --- | --- | --- | --- | --- |
+| G1's default sizing | 1,230 MB | 823 MB | 22 MB | 9, 28 | 1.9 s |
+| no growth by pause time | 97 MB | 266 MB | 21 MB | 10, 53 | 10 s |
+
+So it was garbage, for the reason in `heap.md`. A fixed limit was not chosen, since a cluster's state has no small bound.
 
 ## Not tried
 
-Handing shards to a returning node slowly, or only once it is warm; sending a link's acknowledgement before TCP sends its own;
+Sending a link's acknowledgement before TCP sends its own;
 closing idle connections.

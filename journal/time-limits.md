@@ -76,14 +76,38 @@ calling always has a call of just that age, and a stall of 1.8 s left it 0.16 s 
 to 0.5 s more. Two earlier guesses were real gaps but not shown to be the cause: unwinding counted as no progress, and a
 head that was away at each tick was never vouched for.
 
-A gap remains by design. Only a node's caller knows that it is in a chain. If that caller is frozen again and again without
-losing its lease, and the controllers have no leader, the origin hears nothing. Failing every call to a node whose pauses
-add up to 4 s would close it, at the price of all that node's threads after two long collections.
-
 Overload alone also failed threads: five plans, with `peak` at 4,500 a second on four cores. Evidence of queueing was kept
 by each member, and a chain that queued a little at each of 15 hops never had enough on one. Letting an overloaded member
 vouch at once would cost several messages a hop, just when there is no time for them. Instead each member adds up the time
 for which it has been told of overload, which costs one message a tick.
+
+## A chain that loses two nodes in turn
+
+Only a node's caller knows that it is in a chain. An outside check saw an error after 5.7 s: a node froze, its caller was killed
+1.9 s later, and the controllers evicted neither in time. The origin's wait had begun again with the second fault.
+
+| option | verdict |
+| --- | --- |
+| Tell the origin the footprint of every call that lasts 0.5 s | It closes every case, but about doubles the messages at `peak` |
+| Time and chase all calls to a silent callee | Several messages a thread, also when the silence is overload |
+| The caller tells the origin of a silence after 1 s, and takes that back | Built. It costs nothing while callees answer, and fails no thread that a healthy caller would keep |
+
+A caller can be lost before it tells, so calls older than 4 s also give up after 3.25 s of silence: the 0.75 s before a probe, and
+a lease. In the scenario `chain_lost_in_turn`, 18 of 300 seeds were late before, and 0 of 600 after.
+
+This replaced a rule that a member without a lease waits only 2 s. Such a member sends no probes, and a large cluster's links are
+quiet for 1.5 s, so a lapse of 0.5 s failed healthy calls: in 8 of 12 seeds of `short_lapse`, and in 0 of 24 without the rule.
+
+Three gaps remain. Each needs a second fault in the chain, and controllers that cannot evict.
+
+| case | late, in variants of that scenario |
+| --- | --- |
+| The caller is frozen again and again, and never runs for the second that it needs to notice | 12 of 600 seeds; the slowest 6.6 s |
+| Above 32 members the caller notices only after 1.8 s, and the patience stays 4 s | 1 of 200 seeds at 36 nodes; 5.2 s |
+| Three nodes of a chain are lost, each within a second of its callee | not tried |
+
+A caller could close the first by doubting all its callees whenever it thaws. But then one stall of a whole machine would have
+thousands of threads fail unless their doubts were withdrawn within a second or two, so it was not built.
 
 ## An interrupter that has seen an unsaved write
 

@@ -32,6 +32,17 @@ JDK's trusted lookup avoids both. The price is one `--add-opens` and a dependenc
 **Removed fields are carried.** Dropping them loses what new code wrote whenever old code saves in a rolling restart.
 Refusing them breaks the promise that a field can be removed. Carrying needs a format that parses without classes.
 
+**Constants keep their identity, but not by name alone.** A poison pill is compared with `==`, so its copy would silently
+never end the consumer. A sentinel travels by name. For a constant with a value, such as a record or `new File("")`, that would let
+an edit of `DEFAULT_RATE` change saved state, so it is written in full as well, and is the constant only while the two agree.
+Reading it initialises its class, which for a client's main class could have effects on a node. So a class that is
+neither shared nor the constant's own counts only if its code compares the field with `==`. Mutable constants stay copies:
+a name could hide a change to one, and a lost write is worse than a documented copy.
+
+**Anonymous classes are found by their code**, as lambdas are. Supertype, method and fields were the first check, and two
+`Runnable`s in one method passed it after they were swapped. The lambdas' fingerprint was not enough either: it leaves out a
+switch's keys, and javac keeps the meaning of an enum switch's keys in another class.
+
 **Wrong guesses.**
 
 - Copying transient fields only in classes with `writeObject` was not enough. On a real cluster, a Guava multimap that had

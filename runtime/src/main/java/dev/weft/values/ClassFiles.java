@@ -24,7 +24,15 @@ final class ClassFiles {
 
     /** The class as it was compiled, before any weaving. Null if it was made at run time. */
     static @Nullable ClassModel maybeOf(Class<?> type) {
-        try (InputStream in = type.getResourceAsStream("/" + internalName(type) + ".class")) {
+        return maybeParse(type.getResourceAsStream("/" + internalName(type) + ".class"));
+    }
+
+    static @Nullable ClassModel maybeOf(String internalName, ClassLoader loader) {
+        return maybeParse(loader.getResourceAsStream(internalName + ".class"));
+    }
+
+    private static @Nullable ClassModel maybeParse(@Nullable InputStream in) {
+        try (in) {
             return in == null ? null : ClassFile.of().parse(in.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -52,7 +52,9 @@ public final class Constants {
 
     /** A class's initialiser is putting the value in one of its static final fields. */
     public static void announce(@Nullable Object value, Class<?> owner) {
-        if (value != null && (value.getClass() == Object.class || !Internals.isJdk(value.getClass()))) {
+        if (value != null
+                && !value.getClass().isArray()
+                && (value.getClass() == Object.class || !Internals.isJdk(value.getClass()))) {
             ANNOUNCED.get(value.getClass()).updateAndGet(known -> {
                 IdentityHashMap<Object, Class<?>> more = new IdentityHashMap<>(known);
                 more.putIfAbsent(value, owner);
@@ -79,11 +81,16 @@ public final class Constants {
         for (int i = 0; named == null && holder != null && i < HOLDER_DISTANCE; i++, holder = holder.parent) {
             named = maybeNamed(value, holder.value.getClass());
         }
-        IdentityHashMap<Object, Class<?>> announced =
-                Objects.requireNonNull(ANNOUNCED.get(value.getClass()).get());
-        Class<?> owner = named != null || announced.isEmpty() ? null : announced.get(value);
+        Class<?> owner = named != null ? null : maybeOwner(value);
         named = owner == null ? named : maybeNamed(value, owner);
         return named == null ? plain : named;
+    }
+
+    /** The class that first announced the value. */
+    static @Nullable Class<?> maybeOwner(Object value) {
+        IdentityHashMap<Object, Class<?>> announced =
+                Objects.requireNonNull(ANNOUNCED.get(value.getClass()).get());
+        return announced.isEmpty() ? null : announced.get(value);
     }
 
     private @Nullable Kind maybeNamed(Object value, Class<?> owner) {

@@ -77,8 +77,9 @@ final class EvolvedKind extends Kind {
             throw new Unfit(now.name() + " has another JDK superclass than when it was written. Put the old one back");
         }
         boolean sameFields = saved.fields().equals(now.fields());
-        if (today.type.isAnonymousClass() && !(sameFields && saved.origin().equals(now.origin()))) {
-            throw new Unfit("it holds the anonymous class " + now.name() + " (a " + saved.origin() + "), and that name"
+        String origin = NumberedClass.description(saved.origin());
+        if (today.type.isAnonymousClass() && !(sameFields && origin.equals(NumberedClass.description(now.origin())))) {
+            throw new Unfit("it holds the anonymous class " + saved.name() + " (a " + origin + "), and that name"
                     + " now belongs to a class that differs. Put the anonymous classes back as they were, and use"
                     + " named classes in state");
         }

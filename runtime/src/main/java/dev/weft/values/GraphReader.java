@@ -281,6 +281,12 @@ final class GraphReader implements Roster {
         return wanted.get(objects.size());
     }
 
+    /** Puts a constant in the place of the node's value, which has no object among its parts and so is the last. */
+    void replace(Node node, Object constant) {
+        objects.set(objects.size() - 1, constant);
+        Objects.requireNonNull(node.parent).parts[node.index] = constant;
+    }
+
     /** The blank body, if the graph is a state and its first object is being read. */
     Object body(Class<?> type) {
         if (body == null || body.getClass() != type || !objects.isEmpty()) {

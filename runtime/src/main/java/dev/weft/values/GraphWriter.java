@@ -24,6 +24,9 @@ final class GraphWriter implements Roster {
     /** Leaves out what only caches. Such bytes can be compared, but not read. */
     boolean skipsCaches;
 
+    /** False to write {@link ValueConstants} and {@link Markers} as any other values. */
+    boolean namesValues = true;
+
     /** Records what is written. */
     @Nullable
     Tape tape;
@@ -155,8 +158,11 @@ final class GraphWriter implements Roster {
         if (tape != null) {
             tape.add(value, out.size());
         }
+        Kind marker = namesValues && value != null ? kinds.markers.maybeKind(value) : null;
         if (value == null) {
             out.u8(Tag.NULL);
+        } else if (marker != null) {
+            open(value, marker);
         } else if (value instanceof String text) {
             string(text);
         } else if (value instanceof Integer number) {
@@ -171,6 +177,9 @@ final class GraphWriter implements Roster {
             if (kind instanceof ObjectKind object && object.mayBeSentinel) {
                 spoilIf(isSequel); // whether it is one depends on what holds it
                 kind = kinds.constants.kindOf(value, kind, top);
+            }
+            if (namesValues && kind instanceof ObjectKind object && object.is(Kind.IMMUTABLE)) {
+                kind = kinds.valueConstants.kindOf(value, object);
             }
             if (isState && kind instanceof ObjectKind object && object.dropsFields) {
                 keys = keys == null ? new KeyCheck() : keys;

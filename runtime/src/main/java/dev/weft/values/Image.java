@@ -5,6 +5,7 @@ import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A value written alone. It has no bytes if it cannot be written, and then only some of its objects. */
@@ -15,9 +16,18 @@ record Image(byte @Nullable [] bytes, List<Object> objects) {
     }
 
     static Image of(Kinds kinds, @Nullable Object value, boolean skipsCaches) {
+        return of(kinds, value, writer -> writer.skipsCaches = skipsCaches);
+    }
+
+    /** Without the names of {@link ValueConstants} and {@link Markers}. */
+    static Image unnamed(Kinds kinds, Object value) {
+        return of(kinds, value, writer -> writer.namesValues = false);
+    }
+
+    private static Image of(Kinds kinds, @Nullable Object value, Consumer<GraphWriter> setting) {
         Out out = new Out();
         GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {value});
-        writer.skipsCaches = skipsCaches;
+        setting.accept(writer);
         try {
             writer.writeValues("a field");
             return new Image(out.toBytes(), writer.objects());

@@ -18,11 +18,13 @@ final class ImmutableKind extends CollectionKind {
     private final @Nullable Slot table;
     private final @Nullable Slot second;
     private final int stride;
+    private final @Nullable Object none;
 
     ImmutableKind(String name) {
         super(name, name.contains("$List") ? IMMUTABLE : IMMUTABLE | SETTLES);
         Class<?> type = Internals.jdkClass(name);
         twin = new Twin(type);
+        none = JdkConstants.maybeOf(type);
         stride = Map.class.isAssignableFrom(type) ? 2 : 1;
         allowsNulls = name.endsWith("ListN") ? Slot.of(type, "allowNulls") : null;
         table = name.endsWith("MapN")
@@ -66,6 +68,16 @@ final class ImmutableKind extends CollectionKind {
     @Override
     Object create(In head, int parts, GraphReader reader) {
         return twin.blank();
+    }
+
+    @Override
+    void fill(Node node, GraphReader reader) {
+        super.fill(node, reader);
+        if (none != null && node.parts.length == 0) {
+            reader.replace(
+                    node,
+                    allowsNulls != null && allowsNulls.bits(node.value) != 0 ? JdkConstants.EMPTY_STREAM_LIST : none);
+        }
     }
 
     @Override

@@ -77,6 +77,16 @@ final class Internals {
         }
     }
 
+    /** False if the class cannot be used in this process, as a client's own may not on a node. */
+    static boolean initialise(Class<?> type) {
+        try {
+            Class.forName(type.getName(), true, type.getClassLoader());
+            return true;
+        } catch (ClassNotFoundException | LinkageError e) {
+            return false;
+        }
+    }
+
     static boolean isJdk(Class<?> type) {
         ClassLoader loader = type.getClassLoader();
         return loader == null

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +22,8 @@ final class JdkLambdas {
         Comparator<String> order = Comparator.naturalOrder();
         Function<String, String> same = Function.identity();
         Predicate<String> test = String::isEmpty;
+        BinaryOperator<String> first = BinaryOperator.minBy(order);
+        BiPredicate<String, String> equal = String::equals;
         Consumer<String> sink = text -> {};
         Map<String, Class<?>> classes = new HashMap<>();
         BiConsumer<String, Object> add = (name, sample) -> classes.put(PREFIX + name, sample.getClass());
@@ -43,7 +46,12 @@ final class JdkLambdas {
         add.accept("negate", test.negate());
         add.accept("isEqual", Predicate.isEqual(""));
         add.accept("consumerAndThen", sink.andThen(sink));
-        add.accept("minBy", BinaryOperator.minBy(order));
+        add.accept("biAndThen", first.andThen(same));
+        add.accept("biAnd", equal.and(equal));
+        add.accept("biOr", equal.or(equal));
+        add.accept("biNegate", equal.negate());
+        add.accept("biConsumerAndThen", add.andThen(add));
+        add.accept("minBy", first);
         add.accept("maxBy", BinaryOperator.maxBy(order));
         return Map.copyOf(classes);
     }

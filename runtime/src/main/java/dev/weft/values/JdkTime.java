@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import static dev.weft.values.JdkConstants.among;
 import static dev.weft.values.JdkKind.value;
 
 import dev.weft.wire.In;
@@ -31,7 +32,7 @@ final class JdkTime {
                         name,
                         (Instant v, GraphWriter w) ->
                                 w.out.i64(v.getEpochSecond()).i32(v.getNano()),
-                        (in, r) -> Instant.ofEpochSecond(in.i64(), in.i32()));
+                        (in, r) -> among(Instant.ofEpochSecond(in.i64(), in.i32()), Instant.MIN, Instant.MAX));
             case "Duration" ->
                 value(
                         name,
@@ -47,26 +48,35 @@ final class JdkTime {
                 value(
                         name,
                         (LocalDate v, GraphWriter w) -> w.out.i64(v.toEpochDay()),
-                        (in, r) -> LocalDate.ofEpochDay(in.i64()));
+                        (in, r) ->
+                                among(LocalDate.ofEpochDay(in.i64()), LocalDate.MIN, LocalDate.MAX, LocalDate.EPOCH));
             case "LocalTime" ->
                 value(
                         name,
                         (LocalTime v, GraphWriter w) -> w.out.i64(v.toNanoOfDay()),
-                        (in, r) -> LocalTime.ofNanoOfDay(in.i64()));
-            case "LocalDateTime" -> value(name, (LocalDateTime v, GraphWriter w) -> write(v, w), (in, r) -> local(in));
+                        (in, r) -> among(LocalTime.ofNanoOfDay(in.i64()), LocalTime.MAX));
+            case "LocalDateTime" ->
+                value(
+                        name,
+                        (LocalDateTime v, GraphWriter w) -> write(v, w),
+                        (in, r) -> among(local(in), LocalDateTime.MIN, LocalDateTime.MAX));
             case "OffsetTime" ->
                 value(
                         name,
                         (OffsetTime v, GraphWriter w) -> w.out.i64(
                                         v.toLocalTime().toNanoOfDay())
                                 .i32(v.getOffset().getTotalSeconds()),
-                        (in, r) -> OffsetTime.of(LocalTime.ofNanoOfDay(in.i64()), offset(in)));
+                        (in, r) -> among(
+                                OffsetTime.of(LocalTime.ofNanoOfDay(in.i64()), offset(in)),
+                                OffsetTime.MIN,
+                                OffsetTime.MAX));
             case "OffsetDateTime" ->
                 value(
                         name,
                         (OffsetDateTime v, GraphWriter w) ->
                                 write(v.toLocalDateTime(), w).i32(v.getOffset().getTotalSeconds()),
-                        (in, r) -> OffsetDateTime.of(local(in), offset(in)));
+                        (in, r) -> among(
+                                OffsetDateTime.of(local(in), offset(in)), OffsetDateTime.MIN, OffsetDateTime.MAX));
             case "ZonedDateTime" ->
                 value(
                         name,

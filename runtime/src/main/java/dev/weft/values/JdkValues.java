@@ -8,6 +8,7 @@ import dev.weft.wire.Out;
 import java.io.File;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -49,8 +50,7 @@ final class JdkValues {
                         (BigDecimal v, GraphWriter w) ->
                                 write(v.unscaledValue(), w).i32(v.scale()),
                         (in, r) -> decimal(integer(in.bytes()), in.i32()));
-            case "java.math.MathContext" ->
-                JdkValues.<java.math.MathContext>text(name, Object::toString, java.math.MathContext::new);
+            case "java.math.MathContext" -> text(name, MathContext::toString, JdkValues::context);
             case "java.util.UUID" ->
                 value(
                         name,
@@ -179,6 +179,15 @@ final class JdkValues {
     private static BigInteger integer(byte[] bytes) {
         BigInteger value = new BigInteger(bytes);
         return bytes.length == 1 ? BigInteger.valueOf(value.longValue()) : value;
+    }
+
+    private static MathContext context(String text) {
+        return JdkConstants.among(
+                new MathContext(text),
+                MathContext.UNLIMITED,
+                MathContext.DECIMAL32,
+                MathContext.DECIMAL64,
+                MathContext.DECIMAL128);
     }
 
     private static BigDecimal decimal(BigInteger unscaled, int scale) {

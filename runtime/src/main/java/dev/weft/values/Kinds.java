@@ -4,7 +4,6 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.values.Layout.Form;
 import dev.weft.wire.In;
-import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,8 @@ final class Kinds {
     final Descriptor.Cache descriptors = new Descriptor.Cache();
     final Values.References references;
     final Constants constants = new Constants(this);
+    final ValueConstants valueConstants = new ValueConstants(this);
+    final Markers markers = new Markers(this);
     final Literals literals = new Literals();
 
     /** For each body, the {@link CarriedFields} in its state. */
@@ -115,7 +116,8 @@ final class Kinds {
         if (!Throwable.class.isAssignableFrom(type) && !JdkTypes.isWrittenByFields(type) && !isApplication(type)) {
             throw Refusals.of(type);
         }
-        return objectKind(requireNamed(type), new Layout(Form.OBJECT, type.getName(), origin(type), "", List.of()));
+        return objectKind(
+                requireNamed(type), new Layout(Form.OBJECT, type.getName(), NumberedClass.origin(type), "", List.of()));
     }
 
     private ObjectKind objectKind(Class<?> type, Layout layout) {
@@ -134,15 +136,6 @@ final class Kinds {
         return ObjectKind.of(type, layout, new Base(jdk, base));
     }
 
-    private static String origin(Class<?> type) {
-        if (!type.isAnonymousClass()) {
-            return "";
-        }
-        Class<?> parent = type.getInterfaces().length > 0 ? type.getInterfaces()[0] : type.getSuperclass();
-        Method method = type.getEnclosingMethod();
-        return parent.getName() + " in " + (method == null ? "an initialiser" : method.getName());
-    }
-
     Kind forLayout(Layout saved) {
         String name = saved.name();
         Kind kind = switch (saved.form()) {
@@ -151,10 +144,15 @@ final class Kinds {
                     case ReferenceKind.SHARED -> sharedObjects;
                     case ReferenceKind.THREAD -> threads;
                     case Constants.NAME -> constants.reader();
+                    case Markers.NAME -> markers.reader();
                     default -> maybeJdkKind(name);
                 };
             case ENUM, ARRAY -> of(classNamed(name));
-            case OBJECT -> of(name.startsWith(JdkLambdas.PREFIX) ? JdkLambdas.classNamed(name) : classNamed(name));
+            case OBJECT ->
+                of(
+                        name.startsWith(JdkLambdas.PREFIX)
+                                ? JdkLambdas.classNamed(name)
+                                : classNamed(NumberedClass.find(saved, loader)));
             case BODY -> ofBody(classNamed(name));
             case LAMBDA -> of(Lambdas.link(saved, this));
         };
@@ -162,7 +160,11 @@ final class Kinds {
             throw new Unfit("it holds a " + name + ", which is not the sort of class that it was when it was written,"
                     + " or is not one that Weft makes copies of. Put the class back as it was");
         }
-        return kind instanceof ObjectKind today ? EvolvedKind.reading(saved, today) : kind;
+        if (!(kind instanceof ObjectKind today)) {
+            return kind;
+        }
+        Kind constant = valueConstants.maybeReading(saved, today);
+        return constant != null ? constant : EvolvedKind.reading(saved, today);
     }
 
     private @Nullable Kind maybeJdkKind(String name) {
@@ -192,6 +194,17 @@ final class Kinds {
             classes.put(name, type);
         }
         return type;
+    }
+
+    /** Null if the application has no such class. */
+    @Nullable
+    Class<?> maybeApplicationClass(String name) {
+        try {
+            Class<?> type = classNamed(name);
+            return isApplication(type) ? type : null;
+        } catch (Unfit gone) {
+            return null;
+        }
     }
 
     /** A reader has only the name to go by. */

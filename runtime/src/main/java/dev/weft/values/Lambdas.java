@@ -124,7 +124,9 @@ final class Lambdas {
                 name,
                 lambda.getImplMethodSignature(),
                 bodies.getOrDefault(name, 0L),
-                siblings(bodies, name).size() == 1 && Set.copyOf(captured).size() == captured.size());
+                siblings(bodies, name).size() == 1
+                        && !NumberedClass.hasLookalike(host)
+                        && Set.copyOf(captured).size() == captured.size());
         return new Layout(Layout.Form.LAMBDA, host.getName(), site.origin(), "", List.of());
     }
 
@@ -175,7 +177,7 @@ final class Lambdas {
             }
         }
         List<String> siblings = siblings(bodies, site.bodyName);
-        if (site.unmistakable && siblings.size() == 1) {
+        if (site.unmistakable && siblings.size() == 1 && !NumberedClass.hasLookalike(host)) {
             return siblings.getFirst();
         }
         throw changed(host, site, null);

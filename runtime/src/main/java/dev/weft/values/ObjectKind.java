@@ -36,6 +36,7 @@ final class ObjectKind extends Kind {
     private final boolean isBody;
     private final Supplier<Object> blanks;
     private final @Nullable Quirk quirk;
+    private final @Nullable Object jdkConstant;
 
     /** Null until an object of this class is read with a field that the class does not have. */
     private volatile @Nullable CarriedFields carried;
@@ -70,6 +71,7 @@ final class ObjectKind extends Kind {
                                 && !Internals.isJdk(field.getDeclaringClass()));
         blanks = Internals.blanks(type);
         quirk = Quirk.maybeOf(type, references);
+        jdkConstant = Internals.isJdk(type) ? JdkConstants.maybeOf(type) : null;
     }
 
     static ObjectKind of(Class<?> type, Layout naming, @Nullable Base base) {
@@ -210,6 +212,9 @@ final class ObjectKind extends Kind {
             references[i].set(node.value, node.parts[i]);
         }
         fillRest(node, references.length, reader);
+        if (jdkConstant != null && (slots.isEmpty() || jdkConstant.equals(node.value))) {
+            reader.replace(node, jdkConstant);
+        }
     }
 
     /** What follows the object's own fields. */

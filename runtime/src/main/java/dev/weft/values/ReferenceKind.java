@@ -29,8 +29,8 @@ final class ReferenceKind extends Kind {
         }
         Ref ref = references.refOf(value);
         if (ref == null) {
-            throw new Unfit("this " + value.getClass().getName() + " is of a shared class, but has no key. Get it from"
-                    + " Weft.get");
+            throw new Unfit("this " + value.getClass().getName() + " is of a shared class, but has no key, as a proxy"
+                    + " has none. Use the object from Weft.get");
         }
         writer.out.raw(ref.bytes(), 0, ref.bytes().length);
         return NO_PARTS;

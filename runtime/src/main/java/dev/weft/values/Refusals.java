@@ -2,6 +2,7 @@ package dev.weft.values;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -28,6 +29,12 @@ final class Refusals {
     }
 
     private static String reason(Class<?> type) {
+        if (type.isHidden() && Internals.isJdk(type)) {
+            return "is a lambda of the JDK's that Weft cannot copy. Write a lambda of your own that does the same";
+        }
+        if (Proxy.class.isAssignableFrom(type)) {
+            return "is a dynamic proxy, which belongs to one process. Pass the object behind it, or keep it in a transient field";
+        }
         if (type.isHidden()) {
             return "is a lambda that was made outside the application's woven classes. Write it in the application,"
                     + " or cast it to an interface that is Serializable";

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.RefusedError;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +30,7 @@ class ClassChangeTest {
                             + " public class Body { interface Op extends IntSupplier, java.io.Serializable {} "
                             + members + " }");
             assertThat(javax.tools.ToolProvider.getSystemJavaCompiler()
-                            .run(null, null, null, "-proc:none", "-cp", dir.toString(), source.toString()))
+                            .run(null, null, null, "-proc:none", "-cp", "target/classes", source.toString()))
                     .isZero();
             ClassLoader loader = new java.net.URLClassLoader(
                     new java.net.URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
@@ -156,6 +159,111 @@ class ClassChangeTest {
     void aFieldRemovedEarlierIsNotTakenForARename() throws Exception {
         byte[] state = new Version("").resave(new Version("int old = 1;").fresh());
         assertThat(new Version("int fresh = 2;" + showing("fresh")).load(state)).hasToString("2");
+    }
+
+    /** Anonymous classes in one method, one for each expression. The field holds the one at this index. */
+    private static String rules(int saved, String... expressions) {
+        return Stream.of(expressions)
+                .map(expression -> "new IntSupplier() { public int getAsInt() { return " + expression + "; } }")
+                .collect(Collectors.joining(
+                        ", ",
+                        "IntSupplier op = all().get(" + saved + "); static List<IntSupplier> all() { return List.of(",
+                        "); }"));
+    }
+
+    @Test
+    void aSavedAnonymousClassIsFoundByItsCodeOrIsRefused() throws Exception {
+        String one = rules(0, "1", "2");
+        assertThat(opened(one, rules(0, "3", "2", "1"), "op.getAsInt()")).isEqualTo("1");
+        assertThat(opened(rules(1, "1", "2"), rules(0, "2"), "op.getAsInt()")).isEqualTo("2");
+        assertThat(opened(rules(0, "1"), rules(0, "9"), "op.getAsInt()")).isEqualTo("9");
+        refused(one, rules(0, "2")).hasMessageContainingAll("Body.op", "Body$1", "named classes");
+        refused(rules(0, "1"), rules(0, "3", "9")).hasMessageContaining("Body$1");
+    }
+
+    @Test
+    void anonymousClassesThatDifferOnlyInADetailAreToldApart() throws Exception {
+        for (String pattern : List.of(
+                "switch (Integer.parseInt(\"1\")) { case # -> 1; default -> 2; }",
+                "Integer.parseInt(\"$#\".toString().substring(1))",
+                "new IntSupplier() { public int getAsInt() { return #; } }.getAsInt()",
+                "((Op) () -> hashCode() * 0 + #).getAsInt()")) {
+            String one = pattern.replace("#", "1");
+            String two = pattern.replace("#", "2");
+            assertThat(opened(rules(0, one, two), rules(0, two, one), "op.getAsInt()"))
+                    .as(pattern)
+                    .isEqualTo("1");
+        }
+        String monday = "switch (java.time.DayOfWeek.MONDAY) { case MONDAY -> 1; default -> 2; }";
+        String friday = monday.replace("case MONDAY", "case FRIDAY");
+        refused(rules(0, monday, friday), rules(0, friday, monday)).hasMessageContaining("Body$1");
+    }
+
+    @Test
+    void aLocalClassIsFoundInItsMethodAndMayGainAField() throws Exception {
+        String first = "static Object first() { record R(int a) {} return new R(1); }";
+        String second = "static Object second() { record R(int a, int c) {} return new R(2, 2); }";
+        assertThat(opened(
+                        "Object r = first();" + first + second,
+                        "Object r;" + second
+                                + first.replace("int a", "int a, long b").replace("(1)", "(1, 1)"),
+                        "r"))
+                .isEqualTo("R[a=1, b=0]");
+    }
+
+    @Test
+    void aLambdaIsNotTakenFromALookalikeOfItsClass() throws Exception {
+        String maker = "new Supplier<Op>() { public Op get() { return () -> #; } }";
+        String members = "Op op = List.of(%s, %s).getFirst().get();";
+        refused(
+                        members.formatted(maker.replace("#", "1"), maker.replace("#", "2")),
+                        members.formatted(maker.replace("#", "2"), maker.replace("#", "1")))
+                .hasMessageContainingAll("Body.op", "lambda");
+    }
+
+    @Test
+    void anAnonymousClassThatWasSavedWithoutMarksOpensByName() throws Exception {
+        // Version 0.1.0 wrote this for rules(1, "1", "2").
+        byte[] state = java.util.Base64.getDecoder()
+                .decode(
+                        "AQEIEAUEQm9keQAAAm9wTEVbmxUAAQgvBAZCb2R5JDIlamF2YS51dGlsLmZ1bmN0aW9uLkludFN1cHBsaWVyIGluIGFsbAAAAA==");
+        assertThat(new Version(rules(0, "1", "2") + showing("op.getAsInt()")).load(state))
+                .hasToString("2");
+    }
+
+    @Test
+    void aConstantStaysItselfUntilItIsEditedAndThenKeepsItsSavedValue() throws Exception {
+        String members = "record Rate(int percent) { static final Rate USUAL = new Rate(%d);"
+                + " static { dev.weft.values.Constants.announce(USUAL, Rate.class); } }"
+                + " List<Rate> rates = List.of(Rate.USUAL, new Rate(5));";
+        String shown = "List.of(rates.get(0).percent, rates.get(0) == Rate.USUAL, rates.get(1) == Rate.USUAL)";
+        assertThat(opened(members.formatted(5), members.formatted(5), shown)).isEqualTo("[5, true, false]");
+        assertThat(opened(members.formatted(5), members.formatted(6), shown)).isEqualTo("[5, false, false]");
+        assertThat(opened(members.formatted(5), "record Rate(long percent) {} List<Rate> rates;", "rates.get(0)"))
+                .isEqualTo("Rate[percent=5]");
+    }
+
+    @Test
+    void aConstantIsCopiedWhereItsClassCannotBeInitialised() throws Exception {
+        String members =
+                "record Job(int id) {} Object job = Client.STOP; boolean stops() { return job == Client.STOP; }"
+                        + " static class Client { static final Job STOP = new Job(Integer.parseInt(\"%s\"));"
+                        + " static { dev.weft.values.Constants.announce(STOP, Client.class); } }";
+        assertThat(opened(members.formatted("1"), members.formatted("1"), "stops()"))
+                .isEqualTo("true");
+        assertThat(opened(members.formatted("1"), members.formatted("?"), "job"))
+                .isEqualTo("Job[id=1]");
+    }
+
+    @Test
+    void aMarkerStaysItselfUntilItIsEditedOrRemoved() throws Exception {
+        String members = "static final java.time.Year NEVER = java.time.Year.of(%d); Object due = NEVER;"
+                + " static { dev.weft.values.Markers.announce(NEVER, Body.class, \"NEVER\"); } boolean never() { return due == NEVER; }";
+        assertThat(opened(members.formatted(9999), members.formatted(9999), "due + never()"))
+                .isEqualTo("9999true");
+        assertThat(opened(members.formatted(9999), members.formatted(3000), "due + never()"))
+                .isEqualTo("9999false");
+        assertThat(opened(members.formatted(9999), "Object due;", "due")).isEqualTo("9999");
     }
 
     @Test

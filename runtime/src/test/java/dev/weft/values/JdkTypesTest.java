@@ -189,6 +189,54 @@ class JdkTypesTest {
         assertThat(codecs.copy(value)).isEqualTo(value).hasSameClassAs(value);
     }
 
+    static Stream<Object> constants() {
+        Stream<Object> declared = Stream.of(
+                        Boolean.class,
+                        BigInteger.class,
+                        BigDecimal.class,
+                        java.math.MathContext.class,
+                        Locale.class,
+                        StandardCharsets.class,
+                        Collections.class,
+                        Instant.class,
+                        Duration.class,
+                        Period.class,
+                        LocalDate.class,
+                        LocalTime.class,
+                        LocalDateTime.class,
+                        OffsetTime.class,
+                        OffsetDateTime.class,
+                        ZoneOffset.class)
+                .flatMap(type -> Stream.of(type.getFields()))
+                .filter(field -> !field.getType().isPrimitive() && field.getDeclaringClass() != ZoneId.class)
+                .map(field -> Fields.read(field, null));
+        return Stream.concat(
+                declared,
+                Stream.of(
+                        Optional.empty(),
+                        OptionalInt.empty(),
+                        java.util.OptionalLong.empty(),
+                        java.util.OptionalDouble.empty(),
+                        List.of(),
+                        Set.of(),
+                        Map.of(),
+                        Stream.empty().toList(),
+                        Collections.emptySortedSet(),
+                        Clock.systemUTC(),
+                        Function.identity(),
+                        (byte) -3,
+                        (short) 100,
+                        'a',
+                        127,
+                        -128L));
+    }
+
+    @ParameterizedTest
+    @MethodSource("constants")
+    void aConstantComesBackAsItself(Object constant) {
+        assertThat(codecs.read(codecs.bytes(constant, constant))).allMatch(copy -> copy == constant);
+    }
+
     static Stream<Object> collections() {
         List<String> words = List.of("pear", "fig", "plum", "apple", "lime");
         Map<String, Integer> lengths = words.stream().collect(Collectors.toMap(word -> word, String::length));

@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
+import dev.weft.values.Markers;
 import dev.weft.values.Writes;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
@@ -59,8 +60,18 @@ public final class Hooks {
         Statics.check(shared, refusal);
     }
 
+    /** The JVM has refused a use of the class. If that is because Weft once did, says why. */
+    public static void unusable(Class<?> shared) {
+        Statics.repeatRefusal(shared);
+    }
+
     public static void constant(@Nullable Object value, Class<?> owner) {
         Constants.announce(value, owner);
+    }
+
+    /** As well as {@link #constant}, in a class that is no library's. */
+    public static void ownConstant(@Nullable Object value, Class<?> owner, String field) {
+        Markers.announce(value, owner, field);
     }
 
     @SuppressWarnings("DoNotCallSuggester")
@@ -349,6 +360,9 @@ public final class Hooks {
     public static @Nullable Object enter(@Nullable Object lock) {
         Identity identity = Identity.of(lock);
         if (identity == null) {
+            if (lock instanceof SharedObject) {
+                Proxies.refuseAsLock(lock);
+            }
             locking();
             return lock;
         }

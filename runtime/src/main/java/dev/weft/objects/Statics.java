@@ -46,13 +46,17 @@ public final class Statics {
         try {
             Class.forName(type.getName(), true, type.getClassLoader());
         } catch (ClassNotFoundException | NoClassDefFoundError e) {
-            for (Class<?> next = type; next != null; next = next.getSuperclass()) {
-                String message = REFUSED.get(next);
-                if (message != null) {
-                    throw new RefusedError(message);
-                }
-            }
+            repeatRefusal(type);
             throw SharedClasses.rethrow(e);
+        }
+    }
+
+    static void repeatRefusal(Class<?> type) {
+        for (Class<?> next = type; next != null; next = next.getSuperclass()) {
+            String message = REFUSED.get(next);
+            if (message != null) {
+                throw new RefusedError(message);
+            }
         }
     }
 

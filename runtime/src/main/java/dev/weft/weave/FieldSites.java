@@ -34,6 +34,13 @@ final class FieldSites {
         if (setsConstant(site, access)) {
             site.code.dup().loadConstant(site.owner.desc);
             site.hook("constant");
+            if (site.owner.hierarchy.isBesideShared(site.owner.info.name())) {
+                site.code
+                        .dup()
+                        .loadConstant(site.owner.desc)
+                        .loadConstant(access.name().stringValue());
+                site.hook("ownConstant");
+            }
         }
         FieldInfo field = shareableField(site, index, access);
         if (field == null || isOwn(site, index)) {
@@ -57,7 +64,7 @@ final class FieldSites {
     /** Whether the value may be a sentinel. A class file older than Java 5 cannot name its own class. */
     private static boolean setsConstant(MethodWeaver site, FieldInstruction access) {
         return access.opcode() == Opcode.PUTSTATIC
-                && access.typeSymbol().isClassOrInterface()
+                && !access.typeSymbol().isPrimitive()
                 && site.isNamed(Names.INITIALISER)
                 && access.owner().name().equalsString(site.owner.info.name())
                 && !site.owner.superclass().equals("java/lang/Enum")

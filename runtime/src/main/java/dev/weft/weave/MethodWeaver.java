@@ -114,7 +114,7 @@ final class MethodWeaver {
         BitSet polls = isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
         StaticSites statics = new StaticSites(this);
-        InterruptSites interrupts = new InterruptSites(this);
+        HandlerSites guards = new HandlerSites(this);
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         StaticLeaks leaks = new StaticLeaks(this);
@@ -136,11 +136,11 @@ final class MethodWeaver {
             leaks.check(i);
             statics.before(i);
             signals.before(i);
-            interrupts.before(i);
+            guards.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }
-            interrupts.after(i);
+            guards.after(i);
             statics.after(i);
         }
         monitors.end();

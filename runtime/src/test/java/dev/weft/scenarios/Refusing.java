@@ -132,6 +132,15 @@ public final class Refusing {
         }
     }
 
+    public static void refusesStaticMembersEachTime() {
+        for (int i = 0; i < 2; i++) {
+            refused(() -> StaticCounter.count++, "StaticCounter", "count", "@PerProcess");
+            refused(() -> Local.USER.set("u"), "thread-local USER");
+            refused(() -> ClassLock.run(), "static synchronized");
+            refused(() -> new StaticTable().bump(), "TABLE");
+        }
+    }
+
     public static void allowsConstantsLoggersAndPerProcess() {
         Fine.count();
         assertThat(Weft.get(Fine.class, "k").sum()).isEqualTo(10);

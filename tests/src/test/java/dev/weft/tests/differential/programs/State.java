@@ -8,6 +8,7 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Promises;
+import java.io.File;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
@@ -35,6 +36,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
@@ -334,6 +338,61 @@ public final class State {
         slots.put(Markers.ABSENT);
         slots.put(Markers.IDLE);
         return List.of(slots.take() == Markers.ABSENT, slots.take() == Markers.IDLE);
+    }
+
+    record Order(String item, List<Integer> sizes) {
+        static final Order LAST = new Order("none", List.of(0));
+    }
+
+    private static final Order RUSH = new Order("rush", List.of());
+
+    @Shared
+    static class Desk {
+        private Order order = Order.LAST;
+        private final AtomicReference<Optional<String>> clerk = new AtomicReference<>(Optional.empty());
+
+        synchronized List<Boolean> isIdle() {
+            return List.of(order == Order.LAST, clerk.compareAndSet(Optional.empty(), Optional.empty()));
+        }
+    }
+
+    public static Object soDoRecordsAndTheJdksConstants(Run run) {
+        Slots slots = run.get(Slots.class);
+        List.of(Order.LAST, RUSH, new Order("rush", List.of())).forEach(slots::put);
+        return List.of(
+                slots.take() == Order.LAST,
+                slots.take() == RUSH,
+                slots.take() == RUSH,
+                run.get(Desk.class).isIdle());
+    }
+
+    private static final File LAST_FILE = new File("");
+    private static final String LAST_LINE = new String("end".toCharArray());
+    private static final byte[] LAST_CHUNK = {};
+    private static final List<String> LAST_ROW = List.of("end");
+
+    /** Each round takes what the one before has put. */
+    public static Object soDoPillsOfTheJdksClasses(Run run) {
+        Slots slots = run.get(Slots.class);
+        for (int i = run.round() == 0 ? 0 : 1; i < 2; i++) {
+            List.of(LAST_FILE, LAST_LINE, LAST_CHUNK, LAST_ROW, "end", new File(""))
+                    .forEach(slots::put);
+        }
+        return List.of(
+                slots.take() == LAST_FILE,
+                slots.take() == LAST_LINE,
+                slots.take() == LAST_CHUNK,
+                LAST_ROW == slots.take(),
+                slots.take() == LAST_LINE,
+                slots.take() == LAST_FILE);
+    }
+
+    public static Object functionsOfTwoArgumentsAreCombined(Run run) throws Exception {
+        BinaryOperator<Integer> sum = Integer::sum;
+        BiPredicate<Integer, Integer> less = (a, b) -> a < b;
+        var twice = sum.andThen(total -> 2 * total);
+        var either = less.negate().and(less).or(less);
+        return run.box(0).call(() -> twice.apply(1, 2) + " " + either.test(1, 2));
     }
 
     @Shared

@@ -29,3 +29,8 @@ over the whole weaver with no single hot spot.
 **A wrong test of constants.** "All fields final, all elements immutable" passed `Arrays.asList` as a constant. It also
 needed `java.util` opened, which the tests had and nodes do not. JDK collections are now judged by class, and fields are read
 through the codec's lookup.
+
+**Frameworks see what the weaver adds.** The first Spring test with advice on a shared bean found two faults. Spring took
+`SharedObject` for the bean's business interface and made a JDK proxy of the wrong type. CGLIB copied the blank constructor
+into its subclass, which was then woven and got a second one. An interface without methods would satisfy Spring, but would put a
+table look-up on every `synchronized` and `==`. So woven reflection leaves both out, and a generated subclass is not woven.

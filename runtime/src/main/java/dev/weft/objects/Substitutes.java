@@ -7,7 +7,10 @@ import dev.weft.thread.Threads;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
@@ -182,6 +185,29 @@ public final class Substitutes {
         return executor.getClass().getClassLoader() != null
                 ? waiting
                 : waiting.stream().map(Tasks::unwrap).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    // Reflection, where frameworks would act on what the weaver has added
+
+    public static Class<?>[] getInterfaces(Class<?> type) {
+        return without(type, type.getInterfaces(), face -> face == SharedObject.class);
+    }
+
+    public static Type[] getGenericInterfaces(Class<?> type) {
+        return without(type, type.getGenericInterfaces(), face -> face == SharedObject.class);
+    }
+
+    public static Constructor<?>[] getDeclaredConstructors(Class<?> type) {
+        return without(
+                type,
+                type.getDeclaredConstructors(),
+                made -> List.of(made.getParameterTypes()).contains(Identity.class));
+    }
+
+    private static <T> T[] without(Class<?> type, T[] members, Predicate<T> added) {
+        return SharedObject.class.isAssignableFrom(type)
+                ? Arrays.stream(members).filter(added.negate()).toArray(length -> Arrays.copyOf(members, length))
+                : members;
     }
 
     // Identity

@@ -149,6 +149,11 @@ final class Hierarchy implements ClassHierarchyResolver {
         return false;
     }
 
+    /** Whether a framework has made this subclass of a shared class at run time. */
+    boolean isProxy(ClassInfo info) {
+        return !info.annotated() && isShared(info.name()) && wovenClasses.apply(info.name()) == null;
+    }
+
     /** Whether every value of this static type, but null, is a shared object. Null stands for an unknown type. */
     boolean isAlwaysShared(@Nullable ClassDesc type) {
         return clusterOnly && type != null && type.isClassOrInterface() && isShared(Names.of(type));

@@ -42,10 +42,16 @@ final class Weaver {
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     }
 
-    /** A class that cannot be woven comes back as one that refuses to initialise: it must never run unwoven. */
+    /**
+     * A class that cannot be woven comes back as one that refuses to initialise: it must never run unwoven. A proxy only
+     * passes calls on, and its statics would break the rules for shared classes.
+     */
     byte[] weave(byte[] original) {
         ClassModel model = classFile.parse(original);
         try {
+            if (hierarchy.isProxy(hierarchy.define(model))) {
+                return original;
+            }
             WovenClass owner = new WovenClass(hierarchy, model);
             return classFile.build(model.thisClass(), ConstantPoolBuilder.of(model), builder -> {
                 model.forEach(element -> copy(owner, builder, element));
@@ -147,12 +153,16 @@ final class Weaver {
     }
 
     private byte[] refusing(ClassModel model, String cause) {
-        String message = Names.dotted(model.thisClass().asInternalName()) + " is refused: " + cause;
+        String name = model.thisClass().asInternalName();
         ClassTransform drop = ClassTransform.dropping(element ->
                 element instanceof MethodModel method && method.methodName().equalsString(Names.INITIALISER));
         ClassTransform add = ClassTransform.endHandler(builder -> builder.withMethodBody(
                         REFUSAL, ConstantDescs.MTD_void, ClassFile.ACC_STATIC | ADDED, code -> {
-                            Names.hook(code.loadConstant(message), "refuse");
+                            if (hierarchy.isShared(name)) {
+                                Names.hook(code.ldc(model.thisClass()).loadConstant(cause), "initialised");
+                            } else {
+                                Names.hook(code.loadConstant(Names.dotted(name) + " is refused: " + cause), "refuse");
+                            }
                             code.return_();
                         })
                 .withMethodBody(

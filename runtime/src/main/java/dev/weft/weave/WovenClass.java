@@ -40,7 +40,7 @@ final class WovenClass {
         this.hierarchy = hierarchy;
         this.purity = new Purity(hierarchy);
         this.model = model;
-        this.info = hierarchy.define(model);
+        this.info = hierarchy.info(model.thisClass().asInternalName());
         this.desc = model.thisClass().asSymbol();
         this.shared = hierarchy.isShared(info.name());
         this.shareable = hierarchy.isShareable(info.name());

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonParser;
@@ -22,6 +24,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A user's own JVM, with no Weft on its class path but the API, and no option but the agent. */
 class EmbeddedTest {
+    @AutoClose
+    private static TestCluster cluster;
+
     static class Ledger {
         long balance;
 
@@ -81,6 +86,11 @@ class EmbeddedTest {
         }
     }
 
+    @BeforeAll
+    static void startCluster() throws InterruptedException {
+        cluster = TestCluster.start("embedded", 3);
+    }
+
     private static Command client(boolean withAgent, String... args) throws Exception {
         return client(withAgent, Client.class, List.of(), args);
     }
@@ -103,8 +113,7 @@ class EmbeddedTest {
 
     @Test
     void connectsLeavesAndConnectsAgain() throws Exception {
-        try (TestCluster cluster = TestCluster.start("embedded", 3);
-                Command client = client(true, cluster.dir().toString())) {
+        try (Command client = client(true, cluster.dir().toString())) {
             assertThat(client.awaitSuccess()).containsSubsequence("balance 11 true", "balance 22 true");
         }
     }
@@ -112,10 +121,25 @@ class EmbeddedTest {
     @Test
     void runsBesideJacksonAndSlf4j() throws Exception {
         List<Class<?>> libraries = List.of(JsonMapper.class, JsonParser.class, JsonProperty.class, LoggerFactory.class);
-        try (TestCluster cluster = TestCluster.start("embedded", 3);
-                Command client =
-                        client(true, JsonClient.class, libraries, cluster.dir().toString())) {
+        try (Command client =
+                client(true, JsonClient.class, libraries, cluster.dir().toString())) {
             assertThat(client.awaitSuccess()).contains("{\"lines\":[{\"item\":\"rope\",\"count\":2}]}");
+        }
+    }
+
+    @Test
+    void runsBesideSpring() throws Exception {
+        try (Command client = client(
+                true, SpringClient.class, SpringClient.LIBRARIES, cluster.dir().toString())) {
+            assertThat(client.awaitSuccess())
+                    .containsSubsequence(
+                            "one bean: true",
+                            "block: 2 true",
+                            "interrupted: true",
+                            "through a lazy proxy: 3",
+                            "cached: 1 1",
+                            "lock on a proxy: is a proxy for a shared object",
+                            "closed: Weft is not running");
         }
     }
 

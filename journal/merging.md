@@ -28,3 +28,34 @@ passes over the saved state. A release pays only for keeping the list of objects
 - *That a blocked call has nothing unsaved.* One that queued to save a change made through an old local variable was
   spared by an undoing, which erased the change. `BusyOverlapTest` lost an acknowledged write that way.
 - *That reflection may mark every field.* A field updater then saved all of the holder's writes.
+- *That a note may lack what cannot be written.* While a holder had an unsavable value in the state, the note covered only
+  saved objects. A call added to a queue that the holder had made, found no change, and was acknowledged.
+  `BusyOverlapTest` lost a write that way, after many runs that had passed.
+- *That an unchanged field has no unsaved change.* A call added to a queue, and the holder took the element out before the
+  call saved. The queue equalled its saved self, and the element went with the holder's undoing. `BusyTakersTest` lost
+  dozens of 4,000 writes in one round. No earlier test had let anyone take anything out.
+
+## One record of what is unsaved
+
+Four flags each closed one window in which an undoing erased a change without failing its thread. They are one rule: a frame
+keeps the set of fields that it may have changed and has not saved, with the number of the last save that had begun. Any
+later save of the whole state empties the set, and an undoing of a field in it fails the thread. Leaving a paused frame's
+save to the next holder is then only a saving of work. If that holder cannot save, nothing is lost.
+
+## Whose change is it?
+
+A call keeps `order` from a `synchronized` block, and the next holder changes `orders` while the call still runs. If that
+holder stays for over a second, the call must go on or be refused, and comparing cannot tell whether it changed `order`.
+None of these was timed.
+
+| option | why not |
+| --- | --- |
+| Go on | It was the first choice, and loses the write if the holder is undone |
+| Refuse | The next holder starts just as a block ends, and holds of seconds are ordinary, so correct programs would fail often |
+| Refuse if the method passes on any value from the state | Still refuses `order.describe()`, and every computation on a snapshot |
+| Let the two threads take turns, with a merge at each change of turn | A pass over the state for each time slice, and a thread in library code cannot be stopped |
+| Report every store in all code | A call in every loop, and nothing sees into the JDK's collections |
+
+Chosen: the weaver finds the values that a shared class's method passes on, and the frame keeps those that it picks up
+after a save. The call is refused only if one leads to an object that differs from its saved self. Then it has either
+changed that object or raced with the holder on it. Past 4,096 values the frame stops keeping them, and counts as having used all.

@@ -12,6 +12,7 @@ import dev.weft.values.JdkLocks;
 import dev.weft.values.Values;
 import dev.weft.values.Writes;
 import dev.weft.wire.In;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -160,10 +161,6 @@ final class Bodies implements Application {
                 : ObjectSpace.current().bodies.values.writesTo(note, target);
     }
 
-    boolean hasPart(Object body, Object value) {
-        return values.fieldsWith(body, value) != 0;
-    }
-
     @Override
     public long changedSince(Object body, Object note, long fields) {
         return values.changedSince(body, note, fields);
@@ -173,6 +170,11 @@ final class Bodies implements Application {
     public byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
         byte[] state = values.merge(body, base, note, assigned, whole);
         return state == null ? null : noted(body, state);
+    }
+
+    @Override
+    public boolean leadToChange(Object body, byte[] state, List<Object> aliases) {
+        return values.leadToChange(body, state, aliases);
     }
 
     @Override

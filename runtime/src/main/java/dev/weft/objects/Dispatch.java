@@ -60,10 +60,16 @@ final class Dispatch {
         return visit.entered ? visit.result : method.invokeWithArguments(arguments);
     }
 
-    /** Saves what has changed outside any frame: for certain in these fields. False if the body has been dropped. */
-    boolean save(Identity target, long fields) {
+    /** Saves what has changed outside any frame, but where a holder has unreleased writes. False if the body is gone. */
+    boolean save(Identity target) {
+        return save(target, 0, null);
+    }
+
+    /** Also saves what has been changed in these fields by way of that value. */
+    boolean save(Identity target, long fields, @Nullable Object through) {
         return target.mayBeLive()
                 && enter(target, frame -> {
+                            frame.changedThrough(through, fields);
                             threads.changedEarlier(frame, fields);
                             frame.doubt();
                             return null;

@@ -119,7 +119,7 @@ final class Escapes {
             Map.copyOf(reach.routes).forEach((name, whole) -> checkRoute(name, whole, frame));
         }
         for (Identity lender : List.copyOf(reach.lenders)) {
-            save(lender, 0, frame, "a method that gave it out");
+            save(lender, frame, "a method that gave it out");
         }
     }
 
@@ -229,7 +229,7 @@ final class Escapes {
         if (image != null && Arrays.equals(image, known)) {
             if (unconfirmed != null && owner != null && !own) {
                 if (!space.threads.isAtRest(owner.ref)) {
-                    space.calls.save(owner, 0);
+                    space.calls.save(owner);
                 }
                 part.unconfirmed.compareAndSet(unconfirmed, null);
             }
@@ -244,7 +244,7 @@ final class Escapes {
             throw lost(part.ref, part.route);
         } else {
             long fields = values.fieldsWith(body(owner), value);
-            save(owner, fields, frame, part.route);
+            save(owner, fields, value, frame, part.route);
             if (fields != 0 && image != null && known != null && !owner.mayBeLive() && !owner.deleted) {
                 throw lost(part.ref, part.route); // a bystander may have been the first to compare the body
             }
@@ -301,11 +301,16 @@ final class Escapes {
     }
 
     /** Saves what has changed in the body: with the frame if that is the body's own, or else now. */
-    void save(Identity identity, long fields, @Nullable Frame frame, String route) {
+    void save(Identity identity, @Nullable Frame frame, String route) {
+        save(identity, 0, null, frame, route);
+    }
+
+    /** Also where a holder has unreleased writes, if that is in these fields and {@code through} leads there. */
+    void save(Identity identity, long fields, @Nullable Object through, @Nullable Frame frame, String route) {
         if (frame != null && frame.body() == identity.body) {
-            frame.alias(fields);
+            frame.changedThrough(through, fields);
             frame.doubt();
-        } else if (!space.calls.save(identity, fields) && !identity.deleted) {
+        } else if (!space.calls.save(identity, fields, through) && !identity.deleted) {
             Loose loose = identity.loosen();
             byte[] saved = loose.saved;
             byte[] state = values.peek(body(identity));

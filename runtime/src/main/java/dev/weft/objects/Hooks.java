@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +46,7 @@ public final class Hooks {
         PLAIN.reached = -1;
         PLAIN.filled = -1;
         PLAIN.glanced = -1;
+        PLAIN.handled = -1;
     }
 
     /** What the JVM locks in place of a shared object. */
@@ -193,6 +193,24 @@ public final class Hooks {
         if ((frame.glanced & mask) != mask) {
             frame.glanced |= mask;
         }
+    }
+
+    /** Before code that may change a part of these fields. */
+    public static void handling(Frame frame, long mask) {
+        if ((frame.handled & mask) != mask) {
+            frame.handle(mask);
+        }
+    }
+
+    /** The code has picked up a value that may lead into these fields. */
+    public static void pickedUp(@Nullable Object value, Frame frame, long mask) {
+        frame.pickUp(value, mask);
+    }
+
+    /** The frame in which an inner object's method runs. */
+    public static Frame frameOf(@Nullable Object outer) {
+        Frame frame = frameIn(Identity.of(outer));
+        return frame == null ? PLAIN : frame;
     }
 
     /** The method only looks things up in the field's value. */
@@ -381,23 +399,7 @@ public final class Hooks {
         if (locked instanceof Hold) {
             Outsiders.checkpoint();
         } else {
-            unlocking(locked);
-        }
-    }
-
-    /** The checkpoint before a private lock is released, or its condition is awaited. */
-    public static void unlocking(Object lock) {
-        Frame frame = ObjectSpace.frame();
-        if (frame == null || !frame.hasBody()) {
             checkpoint();
-            return;
-        }
-        BooleanSupplier outer = frame.releasesOwnLock; // saving runs application code
-        frame.releasesOwnLock = () -> ObjectSpace.current().bodies.hasPart(frame.body(), lock);
-        try {
-            checkpoint();
-        } finally {
-            frame.releasesOwnLock = outer;
         }
     }
 
@@ -428,6 +430,7 @@ public final class Hooks {
         tell(Threads::locking);
     }
 
+    /** Before a private lock is released, or its condition is awaited. */
     public static void checkpoint() {
         tell(Threads::checkpoint);
         Outsiders.checkpoint();

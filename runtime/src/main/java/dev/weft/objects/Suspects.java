@@ -74,7 +74,7 @@ final class Suspects {
 
     /** A change to a body that has been dropped is refused only if a static really leads there. */
     private void save(Identity suspect) {
-        if (suspect.body != null && !space.calls.save(suspect, 0)) {
+        if (suspect.body != null && !space.calls.save(suspect)) {
             walk(List.of(suspect));
         }
     }
@@ -126,7 +126,7 @@ final class Suspects {
             escapes.search.scanAll(root, suspicion.route, owners::get);
             for (Identity identity : suspicion.bodies) {
                 if (!identity.constructing && !identity.loosen().parts.isEmpty() && escapes.hasChanged(identity)) {
-                    escapes.save(identity, 0, null, suspicion.route);
+                    escapes.save(identity, null, suspicion.route);
                 }
             }
         } finally {

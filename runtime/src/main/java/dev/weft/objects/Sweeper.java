@@ -70,7 +70,7 @@ final class Sweeper {
             attempt(() -> look(due));
             rest = Duration.ofNanos(System.nanoTime() - start).multipliedBy(REST_FACTOR);
             for (Identity identity : due) {
-                attempt(() -> space.escapes.save(identity, 0, null, "a static or a thread that had it"));
+                attempt(() -> space.escapes.save(identity, null, "a static or a thread that had it"));
             }
         }
     }

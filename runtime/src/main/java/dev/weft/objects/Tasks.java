@@ -217,7 +217,8 @@ final class Tasks {
                         + " task call the object's methods, or keep the part in a final field.");
             }
             try {
-                space.escapes.save(errand.giver, alone ? errand.fields : 0, null, "a task that it had started");
+                space.escapes.save(
+                        errand.giver, alone ? errand.fields : 0, run.task, null, "a task that it had started");
             } catch (RefusedError | RuntimeException e) {
                 // Other tasks may have upset the encoding, and the last of them saves for all.
                 if (alone || !errand.giver.mayBeLive()) {

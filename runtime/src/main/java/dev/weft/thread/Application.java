@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,11 @@ public interface Application {
      */
     default byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
         return note == null ? saveFields(body, base, assigned | whole) : null;
+    }
+
+    /** Whether one of the values is or leads to a part of the body that is otherwise than in that state. */
+    default boolean leadToChange(Object body, byte[] state, List<Object> values) {
+        return true;
     }
 
     /** Whether the body has unsaved data that may reflect its state, and that {@link #restore} would leave stale. */

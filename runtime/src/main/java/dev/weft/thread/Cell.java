@@ -78,7 +78,7 @@ final class Cell {
     /** While set, no other thread runs in the object. */
     volatile @Nullable Strand frozenBy;
 
-    /** Strands to wake when the maker or the saver is done. */
+    /** Strands to wake when the maker, the saver or the holder is done. */
     private @Nullable List<Strand> sleepers;
 
     @Nullable
@@ -97,21 +97,19 @@ final class Cell {
     /** Fields touched by frames that the holder has left since it took the monitor. */
     long heldTouched;
 
-    /** Counts the releases that saved, and the times that a holder began to run in the object; see {@link Overlap}. */
-    int releases;
+    /** Numbers the saves, and gives the last that wrote the whole state; see {@link Overlap}. */
+    int savesBegun;
 
+    int lastWholeSave;
+
+    /** Counts the times that a holder began to run in the object. */
     int holderActivations;
 
-    /** The number of the last release that a call has waited for, and since when; see {@link UnlockedWrites}. */
-    int awaitedRelease;
-
+    /** Since when calls have waited for this hold to end, or 0; see {@link UnlockedWrites}. */
     long releaseAwaitedSinceNanos;
 
-    /** A paused frame may have changes that it has not saved. */
+    /** A paused frame has left its save to the next holder. */
     boolean saveBeforeHold;
-
-    /** Threads that are making that save or have made it, and are yet to hold the monitor. */
-    int takers;
 
     /** The holder was woken by a notify, which must pass on if it dies before releasing. */
     boolean holderNotified;

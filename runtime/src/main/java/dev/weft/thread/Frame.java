@@ -3,7 +3,6 @@ package dev.weft.thread;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call's stay in one shared object. */
@@ -24,6 +23,9 @@ public final class Frame {
     /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
     public long glanced;
 
+    /** The fields in which its code, without the monitor, may have changed a part since it last saved or paused. */
+    public long handled;
+
     private final Ref ref;
     final Strand strand;
     final Cell cell;
@@ -32,20 +34,22 @@ public final class Frame {
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 
+    private long handledBefore;
+
+    /** The aliased fields of which the call may have used any part without the monitor, and not only {@link #aliases}. */
+    long unguarded;
+
+    @Nullable
+    Aliases aliases;
+
     /** What the call has reached outside its object. Only the application's side looks into it. */
     public @Nullable Object reach;
 
     /** The call has given a task to another thread. */
     private boolean lent;
 
-    /** It has saved all that it has changed, or left that to the next holder, and waits for another object or thread. */
+    /** It waits for another object or thread, and has no unsaved change but those that it is {@link #unsure} of. */
     boolean paused;
-
-    /** It has left a save to the next holder, and made none of its own since. */
-    boolean leftSave;
-
-    /** While the call releases a private lock: tells whether that lock is a part of the state. */
-    public @Nullable BooleanSupplier releasesOwnLock;
 
     private boolean doubted;
 
@@ -54,7 +58,7 @@ public final class Frame {
     /** The call has waited for all that it and its object had seen. */
     boolean exposed;
 
-    /** Null unless the call has run beside another thread's unreleased writes. */
+    /** Null unless the call has run beside another thread's unreleased writes, or has put off a save. */
     @Nullable
     Overlap overlap;
 
@@ -155,6 +159,68 @@ public final class Frame {
         aliased |= fields;
     }
 
+    /** Code outside the call may have changed these fields by way of that value, and the call answers for it. */
+    public void changedThrough(@Nullable Object value, long fields) {
+        alias(fields);
+        handle(fields);
+        pickUp(value, fields);
+    }
+
+    /** The call's code is about to change a part of these fields, or may be. */
+    public void handle(long fields) {
+        if (lacksMonitor()) {
+            handled |= fields;
+        }
+    }
+
+    /** The call's code picks up a value that may lead into these fields. */
+    public void pickUp(@Nullable Object value, long fields) {
+        if ((aliased & ~unguarded & fields) != 0 && lacksMonitor()) {
+            keep(value);
+        }
+    }
+
+    private boolean lacksMonitor() {
+        return cell != null && cell.holder != strand;
+    }
+
+    private void keep(@Nullable Object value) {
+        aliases = aliases != null ? aliases : new Aliases();
+        if (value != null && !aliases.add(value)) {
+            unguarded = Saves.ALL;
+        }
+    }
+
+    /** Code that the call has passed a part to may change it at any later time. */
+    long everHandled() {
+        return handled | handledBefore;
+    }
+
+    Overlap overlap() {
+        if (overlap == null) {
+            overlap = new Overlap();
+        }
+        return overlap;
+    }
+
+    long unsure() {
+        return overlap == null ? 0 : overlap.unsure(cell);
+    }
+
+    long unsureAndOwn() {
+        return overlap == null ? 0 : overlap.own(cell);
+    }
+
+    /** The fields that the monitor's holder may have changed, and that this frame must not save. */
+    long unreleased() {
+        if (cell.holder == null || cell.holder == strand) {
+            return 0;
+        }
+        try (var _ = strand.site.loop.lock()) {
+            return cell.holder == null || cell.holder == strand ? 0 : cell.touchedBy(cell.holder);
+        }
+    }
+
     /** Before the call's last save. */
     void takeBack() {
         if (lent) {
@@ -183,10 +249,19 @@ public final class Frame {
     }
 
     void markSaved() {
+        unguarded |= lacksMonitor() ? reached : 0;
         aliased |= reached;
         written = 0;
         reached = 0;
         filled = 0;
-        leftSave = false;
+        handledBefore |= handled;
+        handled = 0;
+    }
+
+    /** The frame pauses with its changes unsaved. */
+    void leaveSave() {
+        overlap().setUnsure(cell, marked(), changed());
+        handledBefore |= handled;
+        handled = 0;
     }
 }

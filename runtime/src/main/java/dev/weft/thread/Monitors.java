@@ -24,12 +24,13 @@ final class Monitors {
     /** The outermost entry. Queueing ignores interrupts, as in one process. */
     void enter(Strand strand, Cell cell) {
         try {
-            strand.await(() -> site.saves.unlocked.mustSaveBeforeHold(strand, cell) || hold(strand, cell));
-            if (cell.holder != strand) {
-                site.saves.unlocked.saveAndHold(strand, cell, () -> hold(strand, cell));
+            strand.await(() -> hold(strand, cell));
+            if (cell.saveBeforeHold) {
+                site.saves.unlocked.saveForPaused(strand, cell);
             }
         } catch (ThreadFailedError e) {
             try (var _ = site.loop.lock()) {
+                strand.footprint.pop(strand.nameOf(cell));
                 withdraw(strand, cell);
             }
             throw e;
@@ -231,6 +232,8 @@ final class Monitors {
         cell.heldTouched = 0;
         cell.holderNotified = false;
         cell.token = 0;
+        cell.releaseAwaitedSinceNanos = 0;
+        cell.wakeSleepers();
         if (cell.holderQueued && strand.contended > 0) {
             strand.contended--;
         }

@@ -117,7 +117,7 @@ final class Rollbacks {
     Strand undo(Cell cell, LongSupplier fields, Runnable first, Consumer<Strand> last) {
         return site.origin.chore(janitor -> {
             try {
-                site.saves.rollBack(janitor, cell, fields, first);
+                site.saves.undoing.rollBack(janitor, cell, fields, first);
                 janitor.await(() -> {
                     last.accept(janitor);
                     return true;

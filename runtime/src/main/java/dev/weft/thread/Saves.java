@@ -4,11 +4,9 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Writes an object's state to its log, and undoes what must not be saved. A release saves the whole state. */
+/** Writes an object's state to its log. A release saves the whole state. */
 final class Saves {
     static final long ALL = -1L;
 
@@ -16,20 +14,26 @@ final class Saves {
     private static final int LARGE_BYTES = 16 * 1024;
 
     final UnlockedWrites unlocked;
+    final Undoing undoing;
 
     private final Site site;
     private boolean congested;
 
+    /** A state to write. It is whole if it has all that the body holds. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Draft(byte[] state, boolean whole) {}
+
     Saves(Site site) {
         this.site = site;
         this.unlocked = new UnlockedWrites(site, this);
+        this.undoing = new Undoing(site);
     }
 
     /** The holder leaves the monitor, or waits. */
     void release(Strand strand, Cell cell) {
         strand.checkAlive();
         if (cell.touchedBy(strand) != 0 && cell.history != null && !cell.loading) {
-            save(strand, cell, body -> site.app.save(body));
+            save(strand, cell, body -> new Draft(site.app.save(body), true));
             for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
                 if (frame.cell == cell) {
                     frame.markSaved();
@@ -40,7 +44,7 @@ final class Saves {
 
     /** The first save, after the constructor. */
     void create(Strand strand, Cell cell) {
-        save(strand, cell, body -> site.app.save(body));
+        save(strand, cell, body -> new Draft(site.app.save(body), true));
     }
 
     boolean delete(Strand strand, Cell cell) {
@@ -60,29 +64,34 @@ final class Saves {
     }
 
     /** If the state cannot be saved, the strand's changes are undone and the error goes on. */
-    void save(Strand strand, Cell cell, Function<Object, byte[]> encoder) {
+    void save(Strand strand, Cell cell, Function<Object, Draft> encoder) {
         strand.await(() -> Snapshots.claim(strand, cell));
         try {
             Object body = Objects.requireNonNull(cell.body);
-            byte[] state;
+            Draft draft;
             try {
-                state = Snapshots.frozen(strand, cell, () -> encoder.apply(body));
+                draft = Snapshots.frozen(strand, cell, () -> {
+                    cell.savesBegun++;
+                    return encoder.apply(body);
+                });
             } catch (RuntimeException | Error e) {
                 strand.checkAlive();
                 Frame frame = strand.frame;
                 // A frame that only saves for other threads has nothing to undo, and they may still be writing.
                 if (cell.holder == strand || frame == null || frame.marked() != 0) {
-                    restore(strand, cell, strand, () -> cell.touchedBy(strand));
+                    undoing.restore(strand, cell, () -> cell.touchedBy(strand));
                 }
                 throw e;
             }
             cell.frozenBy = null;
-            if (!Arrays.equals(state, cell.state())) {
-                write(strand, cell, state);
+            if (!Arrays.equals(draft.state, cell.state())) {
+                write(strand, cell, draft.state);
+            }
+            if (draft.whole) {
+                cell.lastWholeSave = cell.savesBegun;
             }
             if (cell.holder == strand) {
                 cell.heldTouched = 0; // before the next saver looks, or it would leave these fields to this release
-                cell.releases++;
             }
         } finally {
             try (var _ = site.loop.lock()) {
@@ -162,111 +171,6 @@ final class Saves {
         if (congested) {
             congested = false;
             site.wakeStalled();
-        }
-    }
-
-    /**
-     * Puts the fields back, on a thread of the runtime's own. The action runs first, under the lock, with no save under
-     * way. The fields are asked for once no other thread runs in the object.
-     */
-    void rollBack(Strand janitor, Cell cell, LongSupplier fields, Runnable first) {
-        janitor.await(() -> {
-            if (cell.maker != null ? cell.sleep(janitor) : Snapshots.claim(janitor, cell)) {
-                first.run();
-                return true;
-            }
-            return false;
-        });
-        try {
-            restore(janitor, cell, janitor, fields);
-        } finally {
-            try (var _ = site.loop.lock()) {
-                Snapshots.unclaim(cell);
-            }
-        }
-    }
-
-    /**
-     * Puts back the last saved state, but for what living threads are writing. A thread that may still refer to a
-     * discarded part of the state must not carry on against it, and fails.
-     */
-    private void restore(Strand saver, Cell cell, Strand culprit, LongSupplier fields) {
-        Object body = cell.body;
-        byte[] state = cell.state();
-        if (body == null || state == null) {
-            return;
-        }
-        try {
-            Snapshots.frozen(saver, cell, () -> {
-                long undone = site.app.sharing(body, state, fields.getAsLong()) & ~keptFor(cell, culprit);
-                if (site.app.hasCaches(body) && site.app.differing(body, state, undone) != 0) {
-                    giveUp(cell, culprit);
-                } else {
-                    long concurrent = site.app.concurrentFields(body);
-                    ToLongFunction<Frame> pending = frame -> pending(frame, concurrent);
-                    long overwritten = site.app.differing(body, state, undone & cell.ofLiving(site, culprit, pending));
-                    long replaced = site.app.restore(body, state, ~undone);
-                    failUsers(cell, culprit, replaced, frame -> pending.applyAsLong(frame) & overwritten);
-                }
-                return cell;
-            });
-        } catch (RuntimeException | Error e) {
-            try (var _ = site.loop.lock()) {
-                site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
-            }
-        }
-    }
-
-    /** The object is loaded afresh, as after a failover. The culprit has an error of its own to throw. */
-    private void giveUp(Cell cell, Strand culprit) {
-        try (var _ = site.loop.lock()) {
-            cell.discarded = true;
-            for (Strand occupant : cell.occupants()) {
-                if (occupant != culprit) {
-                    site.fence.kill(
-                            occupant, "writes to " + cell.ref + " were undone, and its transient fields start again");
-                }
-            }
-        }
-    }
-
-    private void failUsers(Cell cell, Strand culprit, long replaced, ToLongFunction<Frame> erased) {
-        try (var _ = site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand != culprit
-                        && (((frame.touched() | frame.glanced) & replaced) | erased.applyAsLong(frame)) != 0) {
-                    site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
-                }
-            }
-        }
-    }
-
-    /** The fields whose contents the frame may have changed without the monitor, and that it has yet to save. */
-    private static long pending(Frame frame, long concurrent) {
-        Cell cell = frame.cell;
-        long unsure = frame.overlap == null ? 0 : frame.overlap.unsure(cell);
-        return cell.holder == frame.strand ? 0 : frame.changed() | unsure | pendingByAlias(frame, concurrent);
-    }
-
-    /** Those that it may have changed through a local variable from before its last save. */
-    private static long pendingByAlias(Frame frame, long concurrent) {
-        Cell cell = frame.cell;
-        // A save that was left to the next holder has not been made yet, or may be among the void versions.
-        if (frame.strand.activeIn == cell || (frame.leftSave && (cell.saveBeforeHold || cell.repairing))) {
-            return frame.aliased;
-        }
-        if (frame.paused) {
-            return 0;
-        }
-        // Between two holds of the monitor, only a concurrent part can be changed without a race.
-        return frame.strand.awaited != null ? frame.aliased & concurrent : frame.aliased;
-    }
-
-    private long keptFor(Cell cell, Strand culprit) {
-        try (var _ = site.loop.lock()) {
-            long kept = cell.ofLiving(
-                    site, culprit, frame -> frame.written | (frame.strand == cell.holder ? frame.changed() : 0));
-            return cell.holder == null || cell.holder == culprit ? kept : kept | cell.heldTouched;
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.loop.Attention;
 import dev.weft.loop.Loop;
 import java.util.ConcurrentModificationException;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -65,7 +66,7 @@ final class Snapshots {
         long deadline = loop.nanoTime() + FREEZE_NANOS;
         Attention.raise();
         try {
-            while (anotherIsMounted(strand, cell) && loop.nanoTime() - deadline < 0) {
+            while (isAnother(strand, cell, other -> other.mounted) && loop.nanoTime() - deadline < 0) {
                 Thread.yield();
             }
             for (int tries = 1; ; tries++) {
@@ -83,10 +84,15 @@ final class Snapshots {
         }
     }
 
-    private static boolean anotherIsMounted(Strand strand, Cell cell) {
+    /** For the saver. Only the runtime's own threads tell when they run. */
+    static boolean anotherMayRun(Strand strand, Cell cell) {
+        return isAnother(strand, cell, other -> other.mounted || other.mounts == 0);
+    }
+
+    private static boolean isAnother(Strand strand, Cell cell, Predicate<Strand> test) {
         try (var _ = strand.site.loop.lock()) {
             for (Strand other = cell.active; other != null; other = other.nextActive) {
-                if (other != strand && other.mounted) {
+                if (other != strand && test.test(other)) {
                     return true;
                 }
             }

@@ -2,38 +2,36 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves what calls write without the object's monitor, and leaves out the holder's unreleased writes.
+ * Decides when a call saves what it writes without the object's monitor; {@link Drafter} decides what.
  *
- * <p>With no such writes, the whole state is saved. Otherwise the call notes the state, and what has changed since then
- * goes on top of the last saved state, provided that the holder has stood still. If it has run, or the changes cannot be
- * merged, only fields that it has not reached are saved, and a change in the others waits for its release. The wait has
- * a limit, since the holder may be waiting for this very call.
- *
- * <p>Invariant: when a frame notes the state, all that it has changed is saved, or is {@link Overlap#unsure}.
+ * <p>Invariant: whenever a frame notes the state, pauses or returns, each of its changes is saved or is in a field of
+ * {@link Overlap#unsure}. An undoing of such a field fails the thread, and the call returns only once none is left. Its
+ * wait for the holder's release has a limit, since the holder may be waiting for this very call.
  */
 final class UnlockedWrites {
     private static final long PATIENCE_NANOS = 1_000 * Limits.MILLI;
 
     private final Site site;
     private final Saves saves;
+    private final Drafter drafter;
 
     UnlockedWrites(Site site, Saves saves) {
         this.site = site;
         this.saves = saves;
+        this.drafter = new Drafter(site);
     }
 
     /** The frame begins, or goes on after a pause. Beside unreleased writes, it notes the state. */
     void entered(Frame frame) {
         Cell cell = frame.cell;
-        if (cell.holder == null || cell.holder == frame.strand || !maySave(frame) || unreleased(frame) == 0) {
+        if (cell.holder == null || cell.holder == frame.strand || !maySave(frame) || frame.unreleased() == 0) {
             return;
         }
-        Overlap overlap = overlapOf(frame);
+        Overlap overlap = frame.overlap();
         frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
         try {
             Snapshots.frozen(frame.strand, cell, () -> {
@@ -70,13 +68,24 @@ final class UnlockedWrites {
         }
         Cell cell = frame.cell;
         try (var _ = site.loop.lock()) {
-            if (cell.holder == null && cell.takers == 0 && !cell.hasWaiters()) {
+            if (cell.holder == null && !cell.hasWaiters()) {
                 cell.saveBeforeHold = true;
-                frame.leftSave = true;
+                frame.leaveSave();
                 return;
             }
         }
         save(frame, 0);
+    }
+
+    /** Makes the save that paused frames have left, for a new holder that has run no code yet. */
+    void saveForPaused(Strand holder, Cell cell) {
+        cell.saveBeforeHold = false;
+        if (cell.body != null && maySave(holder, cell)) {
+            saves.save(holder, cell, body -> {
+                byte[] state = ifPossible(() -> site.app.save(body));
+                return new Saves.Draft(state != null ? state : Objects.requireNonNull(cell.state()), state != null);
+            });
+        }
     }
 
     /** Follows {@link #calling}. */
@@ -94,20 +103,17 @@ final class UnlockedWrites {
     /** Follows {@link #pausing}. What blocked may itself have changed a concurrent field, as a queue's take does. */
     void woke(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && strand.death == null && maySave(frame) && !isExact(frame)) {
-            if (frame.marked() != 0 && unreleased(frame) != 0) {
-                changedEarlier(frame, frame.marked() & site.app.concurrentFields(frame.body()));
-            }
+        if (frame != null && strand.death == null && maySave(frame) && !isExact(frame) && frame.unreleased() != 0) {
+            changedEarlier(frame, frame.marked() & site.app.concurrentFields(frame.body()));
             entered(frame);
         }
     }
 
     /** The frame answers for changes to these fields that were made before it noted the state. */
     void changedEarlier(Frame frame, long fields) {
-        frame.alias(fields);
-        if (fields != 0 && unreleased(frame) != 0) {
-            Overlap overlap = overlapOf(frame);
-            overlap.setUnsure(frame.cell, overlap.unsure(frame.cell) | fields, 0);
+        if (fields != 0) {
+            frame.alias(fields);
+            frame.overlap().setUnsure(frame.cell, frame.unsure() | fields, 0);
         }
     }
 
@@ -124,35 +130,10 @@ final class UnlockedWrites {
         }
     }
 
-    /** Under the lock, in the step that would take the monitor. If true, {@link #saveAndHold} must follow. */
-    boolean mustSaveBeforeHold(Strand strand, Cell cell) {
-        boolean must = cell.saveBeforeHold && cell.holder == null && cell.body != null && maySave(strand, cell);
-        cell.takers += must ? 1 : 0;
-        return must;
-    }
-
-    /** Later, paused frames' changes could not be told from the holder's. Until then, frames save as they pause. */
-    void saveAndHold(Strand strand, Cell cell, BooleanSupplier hold) {
-        try {
-            saves.save(strand, cell, body -> {
-                byte[] state = unreleased(strand, cell) == 0 ? ifPossible(() -> site.app.save(body)) : null;
-                return state != null ? state : Objects.requireNonNull(cell.state());
-            });
-            strand.await(() -> {
-                cell.saveBeforeHold = false;
-                return hold.getAsBoolean();
-            });
-        } finally {
-            try (var _ = site.loop.lock()) {
-                cell.takers--;
-            }
-        }
-    }
-
     /** The thread is about to take a private lock. A fresh note tells what it changes under that from the holder's. */
     void locking(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && frame.aliased != 0 && strand.death == null && unreleased(frame) != 0 && !isExact(frame)) {
+        if (frame != null && frame.aliased != 0 && strand.death == null && frame.unreleased() != 0 && !isExact(frame)) {
             checkpoint(strand);
         }
     }
@@ -168,36 +149,39 @@ final class UnlockedWrites {
 
     void returning(Frame frame) {
         frame.takeBack();
-        if (frame.strand.death == null && frame.cell.holder != frame.strand && frame.touched() != 0) {
-            save(frame, 0);
-            if (frame.overlap != null && frame.hasTakenBack()) {
-                changedEarlier(frame, frame.marked()); // by its tasks, perhaps while it was paused
+        if (frame.strand.death != null || frame.cell.holder == frame.strand || frame.touched() == 0) {
+            return;
+        }
+        save(frame, 0);
+        if (frame.overlap != null && maySave(frame)) {
+            long lent = frame.hasTakenBack() ? frame.marked() : 0;
+            frame.aliased = frame.unsure(); // its code has ended
+            if (lent != 0) {
+                changedEarlier(frame, lent); // by its tasks, perhaps while it was paused
                 save(frame, 0);
             }
-            if (frame.overlap != null) {
-                resolve(frame, frame.overlap);
+            if (frame.unsure() != 0) {
+                resolve(frame);
             }
         }
     }
 
-    private void resolve(Frame frame, Overlap overlap) {
-        Cell cell = frame.cell;
-        if (overlap.unsure(cell) == 0 || !maySave(frame)) {
-            return;
-        }
+    private void resolve(Frame frame) {
         long concurrent = site.app.concurrentFields(frame.body());
-        boolean mayRefuse = !frame.visiting && (overlap.unsureAndReached(cell) & ~concurrent) != 0;
-        if (!frame.visiting || overlap.unsureAndReached(cell) == 0 || !mayHaveForked(cell)) {
-            awaitRelease(frame, overlap, mayRefuse);
+        if (!frame.visiting || frame.unsureAndOwn() == 0 || frame.aliases != null || !mayHaveForked(frame.cell)) {
+            long deadline = deadline(frame.cell, !frame.visiting && (frame.unsureAndOwn() & ~concurrent) != 0);
+            while (frame.unsure() != 0 && awaitHolder(frame, deadline)) {
+                save(frame, 0); // the holder was undone, and has left this change alone
+            }
         }
-        if (overlap.unsure(cell) == 0) {
+        if (frame.unsure() == 0) {
             return;
         }
         // Threads may use a concurrent collection at once, and the holder's own tasks any. A write there must not go.
-        save(frame, overlap.unsure(cell) & (concurrent | (frame.visiting ? overlap.unsureAndReached(cell) : 0)));
-        if (overlap.unsureAndReached(cell) != 0) {
-            throw new RefusedError("A call on " + cell.ref + " used "
-                    + site.app.fieldNames(frame.body(), overlap.unsureAndReached(cell))
+        save(frame, frame.unsure() & (concurrent | (frame.visiting ? frame.unsureAndOwn() : 0)));
+        long refused = frame.unsureAndOwn();
+        if (refused != 0) {
+            throw new RefusedError("A call on " + frame.cell.ref + " used " + site.app.fieldNames(frame.body(), refused)
                     + " without the monitor while the monitor's holder was changing it, and the holder did not release"
                     + " within 1 s. Any change that the call made there is saved or undone with the holder's. Make the"
                     + " method synchronized, or use a concurrent collection.");
@@ -205,21 +189,24 @@ final class UnlockedWrites {
     }
 
     /** Calls that will not be refused share one limit for the whole hold. */
-    private void awaitRelease(Frame frame, Overlap overlap, boolean ownLimit) {
-        Cell cell = frame.cell;
-        long deadline;
+    private long deadline(Cell cell, boolean ownLimit) {
         try (var _ = site.loop.lock()) {
             long now = site.loop.nanoTime();
-            if (cell.awaitedRelease != cell.releases + 1) {
-                cell.awaitedRelease = cell.releases + 1;
-                cell.releaseAwaitedSinceNanos = now;
+            if (cell.releaseAwaitedSinceNanos == 0 && cell.holder != null) {
+                cell.releaseAwaitedSinceNanos = now | 1;
             }
-            deadline = (ownLimit ? now : cell.releaseAwaitedSinceNanos) + PATIENCE_NANOS;
+            return (ownLimit || cell.holder == null ? now : cell.releaseAwaitedSinceNanos) + PATIENCE_NANOS;
         }
-        frame.strand.await(() -> overlap.unsure(cell) == 0
-                || unreleased(frame) == 0
-                || frame.strand.wakeAt(deadline)
-                || cell.sleep(frame.strand));
+    }
+
+    /** Waits for a whole save or the deadline, or else until the unreleased writes are gone. True only in that case. */
+    private boolean awaitHolder(Frame frame, long deadline) {
+        boolean[] gone = {false};
+        frame.strand.await(() -> {
+            gone[0] = frame.unreleased() == 0;
+            return frame.unsure() == 0 || gone[0] || frame.strand.wakeAt(deadline) || frame.cell.sleep(frame.strand);
+        });
+        return gone[0] && frame.unsure() != 0;
     }
 
     /** Whether the holder may be waiting for a lambda of its own, as in a parallel stream. */
@@ -234,62 +221,12 @@ final class UnlockedWrites {
         }
     }
 
-    /** The fields in {@code whole} are saved as they are, whoever changed them. */
-    private void save(Frame frame, long whole) {
+    /** The fields in {@code asTheyAre} are saved whoever changed them. */
+    private void save(Frame frame, long asTheyAre) {
         if (maySave(frame)) {
-            saves.save(frame.strand, frame.cell, body -> encode(frame, body, whole));
+            saves.save(frame.strand, frame.cell, body -> drafter.draft(frame, body, asTheyAre));
             frame.markSaved();
         }
-    }
-
-    private byte[] encode(Frame frame, Object body, long whole) {
-        Cell cell = frame.cell;
-        byte[] base = Objects.requireNonNull(cell.state());
-        long others = unreleased(frame);
-        if (others == 0) {
-            frame.overlap = null;
-            // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
-            return cell.stains == 0 ? site.app.save(body) : saveFields(body, base, 0, frame.touched());
-        }
-        Overlap overlap = overlapOf(frame);
-        boolean exact = overlap.isExact(cell) && overlap.unsure(cell) == 0;
-        byte[] state = exact ? site.app.merge(body, base, overlap.before, frame.written, 0) : null;
-        long unsure = 0;
-        long own = frame.changed();
-        if (state == null) {
-            long contested = site.app.sharing(body, base, others);
-            long both = frame.marked() & contested & ~(frame.written | whole);
-            long changed = overlap.before == null ? both : site.app.changedSince(body, overlap.before, both);
-            unsure = site.app.differing(body, base, changed | (both & overlap.unsure(cell)));
-            // Changes are the frame's own, even by way of an old local variable, if the holder stood still or was
-            // locked out.
-            own |= unsure != 0 && (exact || releasesOwnLock(frame)) ? changed : 0;
-            state = saveFields(body, base, frame.written, (frame.marked() & ~contested) | whole);
-        }
-        overlap.setUnsure(cell, unsure, own);
-        overlap.before = null;
-        frame.alias(unsure);
-        if (state != base && frame.hasHeldParts()) {
-            long related = frame.reached | frame.aliased | site.app.sharing(body, base, others);
-            followMovedParts(frame, body, state, related & ~others);
-        }
-        return state;
-    }
-
-    /** A part that the holder has changed may now be only under one of these fields, which then counts as the holder's. */
-    private void followMovedParts(Frame frame, Object body, byte[] state, long fields) {
-        long unsaved = site.app.differing(body, state, fields);
-        try (var _ = site.loop.lock()) {
-            frame.cell.heldTouched |= frame.cell.holder == null ? 0 : unsaved;
-        }
-    }
-
-    /** Fields that share a part are saved together, or it might become two. */
-    private byte[] saveFields(Object body, byte[] base, long assigned, long whole) {
-        return (assigned | whole) == 0
-                ? base
-                : Objects.requireNonNull(site.app.merge(
-                        body, base, null, assigned, whole == 0 ? 0 : site.app.sharing(body, base, whole)));
     }
 
     private static <T> @Nullable T ifPossible(Supplier<T> encoding) {
@@ -309,32 +246,7 @@ final class UnlockedWrites {
         return cell.history != null && cell.saver != strand && !cell.loading;
     }
 
-    private static boolean releasesOwnLock(Frame frame) {
-        return frame.releasesOwnLock != null && frame.releasesOwnLock.getAsBoolean();
-    }
-
     private static boolean isExact(Frame frame) {
         return frame.overlap != null && frame.overlap.isExact(frame.cell);
-    }
-
-    private static Overlap overlapOf(Frame frame) {
-        if (frame.overlap == null) {
-            frame.overlap = new Overlap();
-        }
-        return frame.overlap;
-    }
-
-    /** The fields that the monitor's holder may have changed, and that this frame must not save. */
-    private long unreleased(Frame frame) {
-        return unreleased(frame.strand, frame.cell);
-    }
-
-    private long unreleased(Strand strand, Cell cell) {
-        if (cell.holder == null || cell.holder == strand) {
-            return 0;
-        }
-        try (var _ = site.loop.lock()) {
-            return cell.holder == null || cell.holder == strand ? 0 : cell.touchedBy(cell.holder);
-        }
     }
 }

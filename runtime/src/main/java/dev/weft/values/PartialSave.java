@@ -3,8 +3,10 @@ package dev.weft.values;
 import dev.weft.RefusedError;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,16 +71,14 @@ final class PartialSave {
     }
 
     Note note(@Nullable Roster roster) {
-        byte[] state = null;
         shapes.put(body, shape(body, bodyKind));
+        byte[] state = null;
         try {
             GraphWriter writer = write(null);
             state = writer.out.toBytes();
             addShapes(writer);
         } catch (RefusedError e) {
-            if (roster == null) {
-                throw e;
-            }
+            addWritableShapes();
         }
         if (roster != null) {
             addShapes(roster);
@@ -90,12 +90,48 @@ final class PartialSave {
         roster.objects().stream().skip(1).forEach(value -> shapes.computeIfAbsent(value, this::shape));
     }
 
+    /** Goes round what the holder has yet to put right. A change to an object that a note lacks would go unseen. */
+    private void addWritableShapes() {
+        var open = new ArrayList<>(
+                Arrays.asList(Objects.requireNonNull(shapes.get(body)).parts()));
+        while (!open.isEmpty()) {
+            Object value = open.removeLast();
+            if (value == null || value instanceof String || value == body || shapes.containsKey(value)) {
+                continue;
+            }
+            try {
+                Kind kind = kindOf(value);
+                Shape shape = shape(value, kind);
+                if (kind.hasIdentity) {
+                    shapes.put(value, shape);
+                }
+                Collections.addAll(open, shape.parts());
+            } catch (Unfit e) {
+                probe.out.truncate(0);
+            }
+        }
+    }
+
     boolean hasChanged(Note before) {
         Merge merge = new Merge(kinds);
         return !before.written.isEmpty()
                 || before.shapes.entrySet().stream()
                         .anyMatch(noted ->
                                 !merge.isSame(noted.getValue(), shape(noted.getKey(), kindOf(noted.getKey()))));
+    }
+
+    /** Takes the objects that are as they were saved out of the set, and puts the other saved ones in. */
+    void keepChanged(byte[] base, Roster roster, Set<Object> objects) {
+        readSaved(base, roster.objects());
+        shapes.remove(body);
+        Merge merge = new Merge(kinds);
+        shapes.forEach((value, saved) -> {
+            if (merge.isSame(saved, shape(value))) {
+                objects.remove(value);
+            } else {
+                objects.add(value);
+            }
+        });
     }
 
     /** See {@link Values#merge}. Returns the writer that has the state, or null. */

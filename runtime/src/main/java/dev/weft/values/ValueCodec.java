@@ -223,6 +223,25 @@ public final class ValueCodec implements Values {
     }
 
     @Override
+    public boolean leadToChange(Object body, byte[] state, List<Object> values) {
+        Roster roster = kinds.references.roster(body, state);
+        Set<Object> changed = parts(body);
+        try {
+            if (roster != null) {
+                new PartialSave(kinds, body).keepChanged(state, roster, changed);
+            }
+        } catch (Unfit | ConcurrentModificationException e) {
+            return true;
+        }
+        boolean[] found = {false};
+        heap.walk(values.toArray(), Integer.MAX_VALUE, value -> {
+            found[0] |= changed.contains(value);
+            return !found[0];
+        });
+        return found[0];
+    }
+
+    @Override
     public String fieldNames(Object body, long fields) {
         return bodyFields.get(body.getClass()).stream()
                 .filter(field -> field.isIn(fields))

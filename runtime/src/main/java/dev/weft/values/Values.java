@@ -6,6 +6,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public interface Values {
     /** The body's state, for a caller that will not save it. */
     byte[] peek(Object body);
 
-    /** See {@link dev.weft.thread.Application} for these ten. */
+    /** See {@link dev.weft.thread.Application} for these eleven. */
     byte[] save(Object body);
 
     byte[] saveFields(Object body, byte[] base, long fields);
@@ -35,6 +36,8 @@ public interface Values {
     long sharing(Object body, byte[] state, long fields);
 
     byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole);
+
+    boolean leadToChange(Object body, byte[] state, List<Object> values);
 
     String fieldNames(Object body, long fields);
 

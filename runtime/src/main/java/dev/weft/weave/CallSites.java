@@ -84,10 +84,7 @@ final class CallSites {
             watchTask(site, call);
         }
         if (awaitsCondition(owner, name)) {
-            int[] slots = site.storeArguments(type);
-            site.code.dup();
-            site.hook("unlocking");
-            site.loadArguments(type, slots);
+            site.hook("checkpoint");
         }
         boolean reflects = REFLECTIVE.contains(owner)
                 && call.opcode() != Opcode.INVOKESTATIC

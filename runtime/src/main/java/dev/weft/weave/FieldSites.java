@@ -135,7 +135,7 @@ final class FieldSites {
     }
 
     /** The instance field, if the instruction's object may be shared and can be shown to a hook. */
-    private static @Nullable FieldInfo shareableField(MethodWeaver site, int index, FieldInstruction access) {
+    static @Nullable FieldInfo shareableField(MethodWeaver site, int index, FieldInstruction access) {
         Hierarchy hierarchy = site.owner.hierarchy;
         String owner = access.owner().asInternalName();
         if (isStatic(access)
@@ -160,7 +160,7 @@ final class FieldSites {
     }
 
     /** A transient field is not saved, but may lead to anything that is. */
-    private static long mask(Hierarchy hierarchy, FieldInfo field, boolean put) {
+    static long mask(Hierarchy hierarchy, FieldInfo field, boolean put) {
         if (!put && hierarchy.isImmutable(field.type())) {
             return 0;
         }

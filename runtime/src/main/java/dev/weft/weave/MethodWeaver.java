@@ -43,6 +43,9 @@ final class MethodWeaver {
     /** The local that holds the {@link dev.weft.thread.Frame} in which {@code this} is the body, or -1. */
     int frameSlot = -1;
 
+    /** The local that holds the frame whose state the method has before it: its own object's, or its outer one's. */
+    int stateSlot = -1;
+
     /** False in a constructor until it has called another: till then {@code this} cannot be passed to a hook. */
     boolean initialised;
 
@@ -119,12 +122,14 @@ final class MethodWeaver {
         monitors.begin();
         StaticLeaks leaks = new StaticLeaks(this);
         SignalSites signals = new SignalSites(this);
+        AliasSites aliases = new AliasSites(this);
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
             if (loops.containsKey(i)) {
                 loopEnd = loops.get(i);
                 FieldSites.noteReads(this, i, loopEnd);
+                aliases.beforeLoop(i, loopEnd);
             }
             readsNoted = i <= loopEnd;
             if (handlers.get(i)) {
@@ -133,6 +138,7 @@ final class MethodWeaver {
             if (polls.get(i)) {
                 hook("poll");
             }
+            aliases.before(i);
             leaks.check(i);
             statics.before(i);
             signals.before(i);
@@ -142,6 +148,7 @@ final class MethodWeaver {
             }
             guards.after(i);
             statics.after(i);
+            aliases.after(i);
         }
         monitors.end();
     }

@@ -142,10 +142,7 @@ final class MonitorSites {
             code.goto_(done);
             return true;
         } else if (element instanceof ReturnInstruction && site.is(ClassFile.ACC_SYNCHRONIZED)) {
-            if (site.operands.thisIsFixed) {
-                code.aload(0);
-            }
-            site.hook(site.operands.thisIsFixed ? "unlocking" : "checkpoint");
+            site.hook("checkpoint");
         }
         return false;
     }

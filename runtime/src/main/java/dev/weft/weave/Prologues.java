@@ -81,6 +81,7 @@ final class Prologues {
         }
         site.hook("frameIn");
         site.frameSlot = site.newLocal(TypeKind.REFERENCE);
+        site.stateSlot = site.frameSlot;
         Label here = code.newLabel();
         code.dup().astore(site.frameSlot).ifnonnull(here);
         code.aload(0).loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
@@ -105,6 +106,10 @@ final class Prologues {
         code.loadConstant(handle(site));
         code.aload(0);
         finish(site, "inside", here);
+        site.stateSlot = site.newLocal(TypeKind.REFERENCE);
+        code.aload(outer);
+        site.hook("frameOf");
+        code.astore(site.stateSlot);
     }
 
     private static MethodHandleDesc handle(MethodWeaver site) {

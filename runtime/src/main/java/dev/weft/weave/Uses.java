@@ -86,10 +86,15 @@ final class Uses {
             }
             return Use.onlyReads(name) ? part(consumer, following) : Use.ANY;
         }
-        boolean reads = (ARGUMENT_READERS.contains(name) && !(first && name.equals("addAll")))
-                || (name.equals(Names.CONSTRUCTOR) && owner.matches("java/util/\\w+(List|Set|Map|Deque|Queue)"))
+        boolean reads = (readsArguments(owner, name) && !(first && name.equals("addAll")))
                 || (name.equals("arraycopy") && operands.input(consumer, 2) != value);
         return reads ? Use.READ : Use.ANY;
+    }
+
+    /** For a method of the JDK. */
+    static boolean readsArguments(String owner, String name) {
+        return ARGUMENT_READERS.contains(name)
+                || (name.equals(Names.CONSTRUCTOR) && owner.matches("java/util/\\w+(List|Set|Map|Deque|Queue)"));
     }
 
     /** The consumer takes a part out of the value. */

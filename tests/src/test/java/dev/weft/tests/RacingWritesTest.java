@@ -1,0 +1,248 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+
+/** A call without the monitor runs at the very time that a holder does, or while the state cannot be saved. */
+@OnCluster
+class RacingWritesTest {
+    /** Threads meet here without blocking, so that the runtime sees no pause. */
+    private static final class Gates {
+        private static final Set<String> OPEN = ConcurrentHashMap.newKeySet();
+
+        static void open(String gate) {
+            OPEN.add(gate);
+        }
+
+        static void await(String gate) {
+            while (!OPEN.contains(gate)) {
+                Thread.yield();
+            }
+        }
+
+        static void stopAt(String gate) {
+            open(gate + " reached");
+            await(gate);
+        }
+    }
+
+    static final class Order {
+        private int shipped;
+
+        void ship() {
+            shipped++;
+        }
+
+        @Override
+        public String toString() {
+            return "shipped " + shipped;
+        }
+
+        String describe() {
+            return toString();
+        }
+    }
+
+    @Shared
+    static class Desk {
+        private final Map<String, Queue<String>> groups = new ConcurrentHashMap<>();
+        private final Queue<String> inbox = new ConcurrentLinkedQueue<>();
+        private final Map<String, Order> orders = new TreeMap<>(Map.of("old", new Order()));
+        private Object spoiler;
+
+        void addToGroup(String item) {
+            groups.computeIfAbsent("new", _ -> new ConcurrentLinkedQueue<>()).add(item);
+        }
+
+        synchronized void spoilAndStay(Box pause) throws InterruptedException {
+            addToGroup("held");
+            spoiler = new ThreadLocal<>();
+            pause.awaitCount(pause.add(1) + 1);
+        }
+
+        void addAndStop(String gate) {
+            inbox.add("free");
+            Gates.stopAt(gate);
+        }
+
+        synchronized void takeAndSpoil() {
+            inbox.remove();
+            spoiler = new ThreadLocal<>();
+        }
+
+        synchronized void orderAndStay(Box pause) throws InterruptedException {
+            orders.put("held", new Order());
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        private synchronized Order find() {
+            return Objects.requireNonNull(orders.get("old"));
+        }
+
+        void ship(String gate) {
+            Order order = find();
+            Gates.stopAt(gate);
+            order.ship();
+        }
+
+        void shipAll(String gate) {
+            List<Order> batch;
+            synchronized (this) {
+                batch = new ArrayList<>(orders.values());
+            }
+            Gates.stopAt(gate);
+            while (!batch.isEmpty()) {
+                batch.removeLast().ship();
+            }
+        }
+
+        String describe(String gate) {
+            Order order = find();
+            Gates.stopAt(gate);
+            return order.describe();
+        }
+
+        void spoilAndStop(String gate) {
+            spoiler = new ThreadLocal<>();
+            Gates.stopAt(gate);
+            spoiler = null;
+        }
+
+        void shipAndPause(Box pause) throws InterruptedException {
+            Order order = find();
+            order.ship();
+            pause.awaitCount(pause.add(1) + 1);
+        }
+
+        void await(String gate) {
+            Gates.await(gate + " reached");
+        }
+
+        void open(String gate) {
+            Gates.open(gate);
+        }
+
+        synchronized String show() {
+            return "" + groups + inbox + orders + spoiler;
+        }
+    }
+
+    private final String gate = UUID.randomUUID().toString();
+
+    private Desk desk() {
+        return Weft.get(Desk.class, gate);
+    }
+
+    private interface Work {
+        void run() throws Exception;
+    }
+
+    private static LogicalThread<?> start(Work work) {
+        return Weft.start(() -> {
+            work.run();
+            return null;
+        });
+    }
+
+    private LogicalThread<?> hold(Box pause) throws InterruptedException {
+        LogicalThread<?> holder = start(() -> desk().orderAndStay(pause));
+        pause.awaitCount(1);
+        return holder;
+    }
+
+    private static void undo(LogicalThread<?> holder, Box pause) {
+        pause.add(1);
+        assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void aChangeToAPartThatAnUnsavableHolderHasMadeStays() throws Exception {
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> desk().spoilAndStay(pause));
+        pause.awaitCount(1);
+        desk().addToGroup("free");
+        undo(holder, pause);
+        assertThat(desk().show()).contains("free");
+    }
+
+    @Test
+    void aCallFailsIfAnUndoneHolderHasTakenWhatItAdded() throws Exception {
+        LogicalThread<?> writer = start(() -> desk().addAndStop(gate));
+        desk().await(gate);
+        assertThatThrownBy(desk()::takeAndSpoil).isInstanceOf(RefusedError.class);
+        desk().open(gate);
+        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+    }
+
+    @Test
+    void aChangeToAPartFromBeforeAReleaseIsRefusedWhileTheNextHolderStays() throws Exception {
+        assertRefusedBesideAHolder(() -> desk().ship(gate));
+    }
+
+    @Test
+    void soIsOneToAPartThatTheCallHasLetGoOf() throws Exception {
+        assertRefusedBesideAHolder(() -> desk().shipAll(gate));
+    }
+
+    private void assertRefusedBesideAHolder(Work work) throws InterruptedException {
+        LogicalThread<?> writer = start(work);
+        desk().await(gate);
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(pause);
+        desk().open(gate);
+        assertThatThrownBy(() -> writer.join(EVENTUALLY))
+                .cause()
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Desk.orders");
+        undo(holder, pause);
+    }
+
+    @Test
+    void aCallThatOnlyReadsSuchAPartIsNotRefused() throws Exception {
+        LogicalThread<String> reader = Weft.start(() -> desk().describe(gate));
+        desk().await(gate);
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(pause);
+        desk().open(gate);
+        assertThat(reader.join(EVENTUALLY)).isEqualTo("shipped 0");
+        undo(holder, pause);
+        assertThat(desk().show()).isEqualTo("{}[]{old=shipped 0}null");
+    }
+
+    @Test
+    void aPausedCallsChangeThatTheNextHolderCouldNotSaveIsRefused() throws Exception {
+        Box writersPause = Box.fresh();
+        LogicalThread<?> writer = start(() -> desk().shipAndPause(writersPause));
+        writersPause.awaitCount(1);
+        LogicalThread<?> spoiler = start(() -> desk().spoilAndStop(gate));
+        desk().await(gate);
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(pause);
+        desk().open(gate);
+        spoiler.join(EVENTUALLY);
+        writersPause.add(1);
+        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        undo(holder, pause);
+    }
+}

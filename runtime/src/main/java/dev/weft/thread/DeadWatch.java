@@ -43,9 +43,9 @@ final class DeadWatch {
     private static final long LONGEST_STUCK_NANOS = 3_000 * Limits.MILLI;
 
     /** A member that has owed a report for 2 s says twice a second whom it waits for. It names the first few. */
-    private static final int AWAITED_AFTER_TICKS = 20;
+    private static final long AWAITED_AFTER_NANOS = 2_000 * Limits.MILLI;
 
-    private static final int AWAITED_EVERY_TICKS = 5;
+    private static final long AWAITED_EVERY_NANOS = 500 * Limits.MILLI;
     private static final int MOST_AWAITED = 8;
 
     private static final int LOGGED_THREADS = 5;
@@ -75,7 +75,8 @@ final class DeadWatch {
     private boolean checkIsNear;
     private long lastCheckNanos;
     private long passStartNanos;
-    private long ticksOwing;
+    private boolean owing;
+    private long tellAwaitedNanos;
     private boolean anyRuns;
     private boolean anyUnwinds;
     private boolean attention;
@@ -280,18 +281,23 @@ final class DeadWatch {
 
     /** Says whom the report waits for, so that the barrier blames them and not this member. */
     void tick() {
-        ticksOwing = reportedEpoch == site.view().fenceEpoch() ? 0 : ticksOwing + 1;
-        if (ticksOwing < AWAITED_AFTER_TICKS || ticksOwing % AWAITED_EVERY_TICKS != 0) {
-            return;
+        long now = site.loop.nanoTime();
+        if (!owing) {
+            tellAwaitedNanos = now + AWAITED_AFTER_NANOS;
         }
-        Set<Long> awaited = new LinkedHashSet<>();
-        Runnable tell = () -> {
-            if (!awaited.isEmpty() && site.expelled() == null) {
-                site.membership.awaits(awaited.stream().limit(MOST_AWAITED).toList());
+        owing = reportedEpoch != site.view().fenceEpoch();
+        if (owing && now - tellAwaitedNanos >= 0) {
+            tellAwaitedNanos = now + AWAITED_EVERY_NANOS;
+            List<Long> awaited = unaccounted.stream()
+                    .flatMap(strand -> Objects.requireNonNull(strand.death).unconfirmed.stream())
+                    .limit(Slices.SIZE)
+                    .distinct()
+                    .limit(MOST_AWAITED)
+                    .toList();
+            if (!awaited.isEmpty()) {
+                site.membership.awaits(awaited);
             }
-        };
-        new Slices<Strand>(site, strand -> awaited.addAll(Objects.requireNonNull(strand.death).unconfirmed), tell)
-                .run(unaccounted);
+        }
     }
 
     /** Repeats the last report, with the loans that are unclaimed now. Those grow only with a new fence. */

@@ -74,10 +74,11 @@ public final class Weather {
         return storms.stream().anyMatch(storm -> storm.lastsUntil(since - SETTLE_NANOS) && storm.hosts.contains(host));
     }
 
-    /** Whether the host has been paused at any time since then. */
+    /** Whether the host has been paused at any time since then, wholly or as far as its threads can tell. */
     public boolean froze(Host host, long since) {
         return storms.stream()
-                .filter(storm -> storm.fault == Fault.PAUSE || storm.fault == Fault.BLIPS)
+                .filter(storm ->
+                        storm.fault == Fault.PAUSE || storm.fault == Fault.BLIPS || storm.fault == Fault.BACKLOG)
                 .anyMatch(storm -> storm.lastsUntil(since) && storm.hosts.contains(host));
     }
 

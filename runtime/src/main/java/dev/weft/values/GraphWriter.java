@@ -178,7 +178,7 @@ final class GraphWriter implements Roster {
                 spoilIf(isSequel); // whether it is one depends on what holds it
                 kind = kinds.constants.kindOf(value, kind, top);
             }
-            if (namesValues && kind instanceof ObjectKind object && object.is(Kind.IMMUTABLE)) {
+            if (namesValues && kind instanceof ObjectKind object && object.mayBeFixed) {
                 kind = kinds.valueConstants.kindOf(value, object);
             }
             if (isState && kind instanceof ObjectKind object && object.dropsFields) {

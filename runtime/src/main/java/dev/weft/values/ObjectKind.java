@@ -28,6 +28,9 @@ final class ObjectKind extends Kind {
     final Slot[] references;
     final boolean mayBeSentinel;
 
+    /** Whether an object of it could be one of the {@link ValueConstants}. */
+    final boolean mayBeFixed;
+
     /** Whether the application has declared fields in it that are not written. */
     final boolean dropsFields;
 
@@ -64,6 +67,7 @@ final class ObjectKind extends Kind {
         primitives = flat.toArray(new Slot[0]);
         isBody = layout.form() == Layout.Form.BODY;
         mayBeSentinel = base == null && Constants.mayBeSentinel(type, slots.values());
+        mayBeFixed = base == null && ValueConstants.mayBeFixed(type, slots.values());
         dropsFields = !Quirk.savesTransients(type)
                 && Internals.fields(type).stream()
                         .anyMatch(field -> Modifier.isTransient(field.getModifiers())

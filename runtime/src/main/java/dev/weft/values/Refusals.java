@@ -50,8 +50,12 @@ final class Refusals {
                 && (type.isMemberClass() || !Modifier.isPublic(type.getModifiers()) || type.isAnonymousClass())) {
             return liveView();
         }
-        if (isAny(type, Thread.class, Executor.class, Future.class)) {
-            return "belongs to one process. Use the LogicalThread from Weft.currentThread() or Weft.start, or a transient field";
+        if (Thread.class.isAssignableFrom(type)) {
+            return "belongs to one process, and each call may run on another. Remember an owner by Weft.currentThread(),"
+                    + " and a worker by the LogicalThread from Weft.start, or in a transient field";
+        }
+        if (isAny(type, Executor.class, Future.class)) {
+            return "belongs to one process. Use the LogicalThread from Weft.start, or a transient field";
         }
         if (isAny(type, AutoCloseable.class, ThreadLocal.class, ClassLoader.class, java.lang.ref.Reference.class)) {
             return "belongs to one process. " + TRANSIENT;

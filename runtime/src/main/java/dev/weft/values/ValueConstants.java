@@ -6,6 +6,7 @@ import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,15 +89,35 @@ final class ValueConstants {
 
     /** Null if anything in the value can change. */
     private @Nullable String maybeOrigin(Field field, Object value) {
+        boolean compared = Comparisons.isCompared(field.getDeclaringClass(), field.getName());
         Image image = Image.unnamed(kinds, value);
         byte[] bytes = image.bytes();
-        if (bytes == null
-                || !image.objects().stream()
-                        .allMatch(part -> kinds.of(part.getClass()).is(Kind.IMMUTABLE))) {
+        if (bytes == null || !image.objects().stream().allMatch(part -> isFixed(kinds.of(part.getClass()), compared))) {
             return null;
         }
         return PREFIX + field.getDeclaringClass().getName() + " " + field.getName() + " "
                 + Long.toHexString(Ref.hash(bytes, 0, bytes.length));
+    }
+
+    /** Reflection could still set a field that is not final, so that is trusted only where a copy would surely be wrong. */
+    private static boolean isFixed(Kind kind, boolean compared) {
+        return kind.is(Kind.IMMUTABLE)
+                || (compared
+                        && kind instanceof ObjectKind object
+                        && object.mayBeFixed
+                        && object.slots.values().stream().allMatch(slot -> ClassFiles.isEffectivelyFinal(slot.field)));
+    }
+
+    /** Whether it is an application's class whose fields are final, or else private and plain. */
+    static boolean mayBeFixed(Class<?> type, Collection<Slot> slots) {
+        return !Internals.isJdk(type)
+                && (type.isRecord() || !slots.isEmpty())
+                && slots.stream()
+                        .allMatch(slot -> Modifier.isFinal(slot.field.getModifiers())
+                                || (slot.field.getModifiers() == Modifier.PRIVATE
+                                        && (!slot.isReference()
+                                                || slot.field.getType() == String.class
+                                                || slot.field.getType().isEnum())));
     }
 
     /** Passes over the saved contents. */

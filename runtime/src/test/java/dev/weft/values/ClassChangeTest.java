@@ -256,6 +256,18 @@ class ClassChangeTest {
     }
 
     @Test
+    void aConstantThatCanChangeIsSavedAsItIs() throws Exception {
+        Version version = new Version("static class N { private int n; static final N ONE = new N();"
+                + " static { dev.weft.values.Constants.announce(ONE, N.class); } } N held = N.ONE;"
+                + showing("List.of(++held.n, held == N.ONE)"));
+        Object body = version.type.getConstructor().newInstance();
+        byte[] before = version.codecs.codec.save(body);
+        assertThat(body).hasToString("[1, true]");
+        assertThat(version.load(before)).hasToString("[1, false]");
+        assertThat(version.load(version.codecs.codec.save(body))).hasToString("[2, false]");
+    }
+
+    @Test
     void aMarkerStaysItselfUntilItIsEditedOrRemoved() throws Exception {
         String members = "static final java.time.Year NEVER = java.time.Year.of(%d); Object due = NEVER;"
                 + " static { dev.weft.values.Markers.announce(NEVER, Body.class, \"NEVER\"); } boolean never() { return due == NEVER; }";

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,29 @@ class FieldStateTest {
         yard.anything = Thread.currentThread();
         codec.restore(yard, saved, 0);
         assertThat(yard.anything).isEqualTo("text");
+    }
+
+    record Label(List<String> words) {
+        static final Label BLANK = new Label(List.of("-"));
+    }
+
+    static final class Shelf {
+        final Label fixed = Label.BLANK;
+        final List<Object> items = new ArrayList<>(List.of(Label.BLANK, Label.BLANK.words, Optional.empty()));
+        Label label = Label.BLANK;
+    }
+
+    @Test
+    void anUndoingBringsConstantsBackAndNeverWritesIntoThem() {
+        Constants.announce(Label.BLANK, Label.class);
+        Shelf shelf = new Shelf();
+        byte[] state = codec.save(shelf);
+        shelf.label = new Label(List.of("new"));
+        shelf.items.replaceAll(_ -> Optional.of(shelf.label));
+        assertThat(codec.restore(shelf, state, 0)).isZero();
+        assertThat(List.of(shelf.fixed, shelf.label, shelf.items.getFirst())).allMatch(item -> item == Label.BLANK);
+        assertThat(shelf.items.get(1)).isEqualTo(Label.BLANK.words).isEqualTo(List.of("-"));
+        assertThat(shelf.items.get(2)).isSameAs(Optional.empty());
     }
 
     @Test

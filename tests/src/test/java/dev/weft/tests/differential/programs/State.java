@@ -366,6 +366,22 @@ public final class State {
                 run.get(Desk.class).isIdle());
     }
 
+    @SuppressWarnings("FieldCanBeFinal")
+    static final class Parcel {
+        static final Parcel LAST = new Parcel(-1);
+        private int number;
+
+        Parcel(int number) {
+            this.number = number;
+        }
+    }
+
+    public static Object soDoesAPillThatOnlyItsConstructorSets(Run run) {
+        Slots slots = run.get(Slots.class);
+        List.of(Parcel.LAST, new Parcel(-1)).forEach(slots::put);
+        return List.of(slots.take() == Parcel.LAST, ((Parcel) slots.take()).number);
+    }
+
     private static final File LAST_FILE = new File("");
     private static final String LAST_LINE = new String("end".toCharArray());
     private static final byte[] LAST_CHUNK = {};

@@ -42,8 +42,11 @@ class BenchCommandTest {
         try (Command bench = weft("bench peak --rate 10 --nodes 1 --objects 400")) {
             bench.awaitLine("warm-up");
             started = bench.process().descendants().toList();
-            assertThat(started).as("3 controllers, a node and 2 clients").hasSize(6);
-            Signals.send("STOP", started.getFirst().pid());
+            List<ProcessHandle> jvms = started.stream() // a member may be running renice
+                    .filter(process -> process.info().command().orElse("").endsWith("/java"))
+                    .toList();
+            assertThat(jvms).as("3 controllers, a node and 2 clients").hasSize(6);
+            Signals.send("STOP", jvms.getFirst().pid());
         }
         awaitEnd(started);
     }

@@ -40,7 +40,7 @@ public final class Command implements AutoCloseable {
     /** Starts {@code weft ARGS}. */
     public static Command weft(Object... args) {
         List<String> words = Stream.of(args).map(String::valueOf).toList();
-        return start(Installation.current().command(Role.TOOL, TestCluster.JVM_OPTIONS, words));
+        return start(Installation.current().command(Role.TOOL, List.of(), words));
     }
 
     public Process process() {

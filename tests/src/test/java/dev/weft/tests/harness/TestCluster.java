@@ -14,17 +14,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.assertj.core.api.Assertions;
-import org.opentest4j.AssertionFailedError;
 
 /** A local cluster that runs the test classes. Its logs stay in {@code target/clusters}; its data goes when it closes. */
 public final class TestCluster implements AutoCloseable {
     /** The application: every class of this module. */
     public static final Path APP = locationOf(TestCluster.class);
-
-    /** Lets the application use AssertJ, unwoven like the JDK. */
-    static final List<String> JVM_OPTIONS =
-            List.of("-Xbootclasspath/a:" + locationOf(Assertions.class) + ":" + locationOf(AssertionFailedError.class));
 
     private final ClusterSpec spec;
     private LocalCluster local;
@@ -43,9 +37,7 @@ public final class TestCluster implements AutoCloseable {
     public static TestCluster start(String name, ClusterSpec spec) throws InterruptedException {
         Path dir = APP.resolveSibling("clusters").resolve(name);
         Folders.delete(dir);
-        List<String> options =
-                Stream.concat(JVM_OPTIONS.stream(), spec.jvmOptions().stream()).toList();
-        return new TestCluster(dir, spec.withJvmOptions(options));
+        return new TestCluster(dir, spec);
     }
 
     /** Kills, pauses, resumes and starts nodes and controllers. */

@@ -1,5 +1,7 @@
 package dev.weft.tests.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.Folders;
 import dev.weft.local.Lifetime;
@@ -7,12 +9,15 @@ import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.Signals;
 import dev.weft.membership.Admin;
+import dev.weft.membership.ClusterStatus.MemberInfo;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** A local cluster that runs the test classes. Its logs stay in {@code target/clusters}; its data goes when it closes. */
@@ -68,7 +73,7 @@ public final class TestCluster implements AutoCloseable {
                 dir(), ClusterSpec.of(spec.nodes(), app).withJvmOptions(spec.jvmOptions()), Lifetime.OWNED, _ -> {});
     }
 
-    /** Ends the clients, brings back every node and controller, and waits until the cluster is ready. */
+    /** Ends the clients, brings back every node and controller, and waits until objects stay where a test finds them. */
     public void mend() throws InterruptedException {
         closeClients();
         for (LocalProcess process : local.processes()) {
@@ -79,6 +84,27 @@ public final class TestCluster implements AutoCloseable {
             }
         }
         local.awaitReady(Command.PATIENCE);
+        awaitBalance(spec.nodes());
+    }
+
+    /** Waits until the cluster is ready, and that many nodes have equal shares. */
+    public void awaitBalance(int nodes) throws InterruptedException {
+        try (Admin admin = Admin.connect(local.config())) {
+            for (long start = System.nanoTime(); ; Thread.sleep(100)) {
+                List<MemberInfo> open = admin.awaitReady(Command.PATIENCE).members().stream()
+                        .filter(member -> member.profile().isNode() && !member.draining())
+                        .toList();
+                if (open.size() == nodes && isEven(open, MemberInfo::copies) && isEven(open, MemberInfo::primaries)) {
+                    return;
+                }
+                assertThat(Promises.since(start)).as("balance of %s", open).isLessThan(Command.PATIENCE);
+            }
+        }
+    }
+
+    private static boolean isEven(List<MemberInfo> nodes, ToIntFunction<MemberInfo> load) {
+        IntSummaryStatistics loads = nodes.stream().mapToInt(load).summaryStatistics();
+        return loads.getMax() - loads.getMin() <= 1;
     }
 
     @Override

@@ -52,6 +52,9 @@ final class Escapes {
         /** The image, while its save is left to the owner's own frame and may not have happened yet. */
         final AtomicReference<byte @Nullable []> unconfirmed;
 
+        /** The owner's frame has found a change, which may have been partly another thread's. */
+        volatile boolean changedInCall;
+
         final AtomicBoolean logged = new AtomicBoolean();
 
         Part(String route, Identity owner, @Nullable Ref rival, byte @Nullable [] image) {
@@ -77,7 +80,14 @@ final class Escapes {
     }
 
     boolean isNoted(Object value) {
-        return any() && parts.get(value) != null;
+        return routeTo(value) != null;
+    }
+
+    /** Null unless the value is a noted part. */
+    @Nullable
+    String routeTo(Object value) {
+        Part part = any() ? parts.get(value) : null;
+        return part == null ? null : part.route;
     }
 
     /** Comes before the frame's last save, and before it waits. */
@@ -152,7 +162,7 @@ final class Escapes {
     private void checkForAnother(Object value, Part part) {
         byte[] image = values.image(value, part.rival != null);
         try {
-            saveIfChanged(value, part, image, null);
+            saveIfChanged(value, part, image, null, false);
             part.image = image;
         } catch (RefusedError e) {
             if (part.logged.compareAndSet(false, true)) {
@@ -213,7 +223,7 @@ final class Escapes {
         }
         byte[] image = values.image(value, part.rival != null);
         try {
-            saveIfChanged(value, part, image, frame);
+            saveIfChanged(value, part, image, frame, true);
         } catch (RefusedError e) {
             part.image = image; // a change is refused once
             throw e;
@@ -221,17 +231,22 @@ final class Escapes {
         part.image = image;
     }
 
-    private void saveIfChanged(Object value, Part part, byte @Nullable [] image, @Nullable Frame frame) {
+    /** A {@code user} has had a way to the part. Any other thread only passes by, and waits for no holder in vain. */
+    private void saveIfChanged(Object value, Part part, byte @Nullable [] image, @Nullable Frame frame, boolean user) {
         Identity owner = part.owner.get();
         boolean own = owner != null && frame != null && frame.body() == owner.body;
         byte[] known = part.image;
         byte[] unconfirmed = part.unconfirmed.get();
         if (image != null && Arrays.equals(image, known)) {
             if (unconfirmed != null && owner != null && !own) {
-                if (!space.threads.isAtRest(owner.ref)) {
-                    space.calls.save(owner);
+                boolean contested = part.changedInCall;
+                boolean atRest = space.threads.isAtRest(owner.ref);
+                if (!atRest) {
+                    space.calls.save(owner, user && contested ? values.fieldsWith(body(owner), value) : 0, value);
                 }
-                part.unconfirmed.compareAndSet(unconfirmed, null);
+                if (atRest || user || !contested) {
+                    part.unconfirmed.compareAndSet(unconfirmed, null);
+                }
             }
         } else if (part.rival != null) {
             if (image != null && known != null) {
@@ -249,6 +264,7 @@ final class Escapes {
                 throw lost(part.ref, part.route); // a bystander may have been the first to compare the body
             }
             if (own) {
+                part.changedInCall = true;
                 part.unconfirmed.set(image);
             }
         }

@@ -35,7 +35,7 @@ final class Outsiders {
         }
     };
 
-    /** The statics that the thread has used outside calls and tasks. */
+    /** The statics that the thread has used outside calls and tasks, and the routes to the parts that it has changed. */
     private final Set<String> statics = new HashSet<>();
 
     /** Saving runs application code, which comes here again. */
@@ -83,7 +83,10 @@ final class Outsiders {
         }
         guarded(() -> {
             // A change to a concurrent part is the write itself, and no signal.
-            if (via == null || !(space.escapes.isNoted(via) || Tasks.isGivers(via))) {
+            String route = via == null ? null : space.escapes.routeTo(via);
+            if (route != null) {
+                own.statics.add(route);
+            } else if (via == null || !Tasks.isGivers(via)) {
                 Tasks.checkpoint();
                 space.escapes.checkAll(own.statics);
             }

@@ -46,6 +46,19 @@ class RacingWritesTest {
         }
     }
 
+    private static final class Registry {
+        private static final Map<String, Queue<String>> INBOXES = new ConcurrentHashMap<>();
+
+        static void register(String name, Queue<String> inbox) {
+            INBOXES.put(name, inbox);
+        }
+
+        static void addAndStop(String name) {
+            Objects.requireNonNull(INBOXES.get(name)).add("free");
+            Gates.stopAt(name);
+        }
+    }
+
     static final class Order {
         private int shipped;
 
@@ -87,6 +100,16 @@ class RacingWritesTest {
 
         synchronized void takeAndSpoil() {
             inbox.remove();
+            spoiler = new ThreadLocal<>();
+        }
+
+        void register(String name) {
+            Registry.register(name, inbox);
+        }
+
+        synchronized void addAndStay(Box pause) throws InterruptedException {
+            inbox.add("held");
+            pause.awaitCount(pause.add(1) + 1);
             spoiler = new ThreadLocal<>();
         }
 
@@ -151,7 +174,7 @@ class RacingWritesTest {
     private final String gate = UUID.randomUUID().toString();
 
     private Desk desk() {
-        return Weft.get(Desk.class, gate);
+        return Weft.get(Desk.class, "{" + gate + "}");
     }
 
     private interface Work {
@@ -193,6 +216,24 @@ class RacingWritesTest {
         assertThatThrownBy(desk()::takeAndSpoil).isInstanceOf(RefusedError.class);
         desk().open(gate);
         assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+    }
+
+    @Test
+    void aChangeThroughAStaticStaysIfTheHolderSeesItFirst() throws Exception {
+        String name = gate;
+        desk().register(name);
+        LogicalThread<?> writer = start(() -> Weft.get(Box.class, "{" + name + "}").call(() -> {
+            Registry.addAndStop(name);
+            return null;
+        }));
+        desk().await(name);
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> desk().addAndStay(pause));
+        pause.awaitCount(1);
+        desk().open(name);
+        writer.join(EVENTUALLY);
+        undo(holder, pause);
+        assertThat(desk().show()).contains("free");
     }
 
     @Test

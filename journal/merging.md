@@ -57,5 +57,7 @@ None of these was timed.
 | Report every store in all code | A call in every loop, and nothing sees into the JDK's collections |
 
 Chosen: the weaver finds the values that a shared class's method passes on, and the frame keeps those that it picks up
-after a save. The call is refused only if one leads to an object that differs from its saved self. Then it has either
-changed that object or raced with the holder on it. Past 4,096 values the frame stops keeping them, and counts as having used all.
+after a save. The call is refused only if one leads to an object that differs from its saved self. That still refuses a
+call that only reads a final field of an object which the holder has changed, or of one with a link back to it. Past 100,000
+values the frame stops keeping them, and counts as having used all. A first list, which dropped repeats only among its last
+eight, was full after a double loop over 71 orders.

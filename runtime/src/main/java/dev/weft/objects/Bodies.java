@@ -12,7 +12,7 @@ import dev.weft.values.JdkLocks;
 import dev.weft.values.Values;
 import dev.weft.values.Writes;
 import dev.weft.wire.In;
-import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +173,7 @@ final class Bodies implements Application {
     }
 
     @Override
-    public boolean leadToChange(Object body, byte[] state, List<Object> aliases) {
+    public boolean leadToChange(Object body, byte[] state, Set<Object> aliases) {
         return values.leadToChange(body, state, aliases);
     }
 
@@ -185,6 +185,11 @@ final class Bodies implements Application {
     @Override
     public long concurrentFields(Object body) {
         return values.concurrentFields(body);
+    }
+
+    @Override
+    public long fieldsWithConcurrentParts(Object body) {
+        return values.fieldsWithConcurrentParts(body);
     }
 
     @Override

@@ -2,7 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,7 @@ public interface Application {
     }
 
     /** Whether one of the values is or leads to a part of the body that is otherwise than in that state. */
-    default boolean leadToChange(Object body, byte[] state, List<Object> values) {
+    default boolean leadToChange(Object body, byte[] state, Set<Object> values) {
         return true;
     }
 
@@ -89,6 +89,11 @@ public interface Application {
 
     /** The fields that hold something made for use without a lock, such as an atomic or a concurrent collection. */
     long concurrentFields(Object body);
+
+    /** The fields that lead to such a thing, at any depth. */
+    default long fieldsWithConcurrentParts(Object body) {
+        return concurrentFields(body);
+    }
 
     /**
      * Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. Returns

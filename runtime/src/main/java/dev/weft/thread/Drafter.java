@@ -63,19 +63,22 @@ final class Drafter {
         Cell cell = frame.cell;
         Overlap overlap = frame.overlap();
         long handled = frame.everHandled();
-        // In a concurrent part the holder may have taken back the call's change, as when it empties a queue.
-        long concurrent = site.app.concurrentFields(body);
+        // The holder may take the call's change back, as when it empties a queue. Without a race, it can do so only in
+        // a
+        // concurrent part, or after the call has tried to save and has left its private lock.
+        long concurrent = site.app.fieldsWithConcurrentParts(body);
         long hidden = overlap.disturbed(cell) | (overlap.holderStoodStill(cell) ? 0 : concurrent);
         long changed = overlap.before == null ? fields : site.app.changedSince(body, overlap.before, fields);
         long doubtful = changed | (fields & (frame.unsure() | (hidden & handled)));
-        long unsure = site.app.differing(body, base(frame), doubtful) | (doubtful & handled & concurrent);
+        long differing = site.app.differing(body, base(frame), doubtful);
         long own = frame.changed() | (exact ? changed : 0) | (handled & frame.unguarded);
-        if ((unsure & handled & ~own) != 0
+        if ((differing & handled & ~own) != 0
                 && frame.aliases != null
-                && site.app.leadToChange(body, base(frame), frame.aliases.values)) {
+                && site.app.leadToChange(body, base(frame), frame.aliases)) {
             own |= handled;
         }
-        overlap.setUnsure(cell, unsure, own & unsure);
+        long unsure = differing | (doubtful & handled & (concurrent | frame.unsureAndOwn()));
+        overlap.setUnsure(cell, unsure, own & differing);
         frame.alias(unsure);
     }
 

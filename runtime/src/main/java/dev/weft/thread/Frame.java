@@ -2,11 +2,15 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One call's stay in one shared object. */
 public final class Frame {
+    private static final int MOST_ALIASES = 100_000;
 
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
@@ -39,8 +43,9 @@ public final class Frame {
     /** The aliased fields of which the call may have used any part without the monitor, and not only {@link #aliases}. */
     long unguarded;
 
+    /** By identity: what it has picked up without the monitor after a save, and may lead into the state. */
     @Nullable
-    Aliases aliases;
+    Set<Object> aliases;
 
     /** What the call has reached outside its object. Only the application's side looks into it. */
     public @Nullable Object reach;
@@ -185,8 +190,9 @@ public final class Frame {
     }
 
     private void keep(@Nullable Object value) {
-        aliases = aliases != null ? aliases : new Aliases();
-        if (value != null && !aliases.add(value)) {
+        aliases = aliases != null ? aliases : Collections.newSetFromMap(new IdentityHashMap<>(2));
+        if (value != null && aliases.add(value) && aliases.size() > MOST_ALIASES) {
+            aliases = null;
             unguarded = Saves.ALL;
         }
     }

@@ -28,7 +28,7 @@ final class Monitors {
             if (cell.saveBeforeHold) {
                 site.saves.unlocked.saveForPaused(strand, cell);
             }
-        } catch (ThreadFailedError e) {
+        } catch (Error e) {
             try (var _ = site.loop.lock()) {
                 strand.footprint.pop(strand.nameOf(cell));
                 withdraw(strand, cell);
@@ -182,7 +182,7 @@ final class Monitors {
         });
     }
 
-    /** Takes a dead strand out of line. It has run no code under this hold, so it may give that up at once. */
+    /** Takes a strand that has failed out of line. It has run no code under this hold, so it may give that up at once. */
     private void withdraw(Strand strand, Cell cell) {
         boolean notified = strand.notified || (cell.holder == strand && cell.holderNotified);
         if (cell.holder == strand) {

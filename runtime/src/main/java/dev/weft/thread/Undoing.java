@@ -63,13 +63,13 @@ final class Undoing {
         long overwritten = Snapshots.anotherMayRun(saver, cell)
                 ? undone
                 : site.app.differing(body, state, undone & cell.ofLiving(site, saver, Undoing::pending));
-        long concurrent = undone & site.app.concurrentFields(body);
+        long concurrent = undone & site.app.fieldsWithConcurrentParts(body);
         long replaced = site.app.restore(body, state, ~undone);
         Overlap.disturb(site, cell, undone);
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                // In a concurrent part, another thread may have taken the change back before it was saved.
-                long hidden = concurrent & (frame.handled | (frame.unsure() & frame.everHandled()));
+                // Another thread may have taken the change back before it was saved; see Drafter.
+                long hidden = (concurrent & frame.handled) | (undone & frame.unsure() & frame.everHandled());
                 long erased = pending(frame) & (overwritten | hidden);
                 if (frame.strand != saver && (((frame.touched() | frame.glanced) & replaced) | erased) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");

@@ -60,7 +60,7 @@ final class UnlockedWrites {
         }
     }
 
-    /** The thread is about to block. While there is no holder, the save is left to the next one. */
+    /** The thread is about to block. While there is no holder, the save is left to the next one, unless the frame has assigned a field, which no undoing would put back. */
     void pausing(Strand strand) {
         Frame frame = strand.frame;
         if (frame == null || frame.touched() == 0 || frame.cell.holder == strand || strand.death != null) {
@@ -68,7 +68,7 @@ final class UnlockedWrites {
         }
         Cell cell = frame.cell;
         try (var _ = site.loop.lock()) {
-            if (cell.holder == null && !cell.hasWaiters()) {
+            if (cell.holder == null && !cell.hasWaiters() && frame.written == 0) {
                 cell.saveBeforeHold = true;
                 frame.leaveSave();
                 return;
@@ -119,6 +119,7 @@ final class UnlockedWrites {
 
     /** Takes the monitor of the frame's own object. Changes that can be told from the holder's are saved first. */
     void enterOwn(Frame frame) {
+        frame.unguarded |= frame.reached;
         try {
             if (isExact(frame) && frame.touched() != 0) {
                 save(frame, 0);

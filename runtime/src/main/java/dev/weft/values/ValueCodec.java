@@ -223,7 +223,7 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public boolean leadToChange(Object body, byte[] state, List<Object> values) {
+    public boolean leadToChange(Object body, byte[] state, Set<Object> values) {
         Roster roster = kinds.references.roster(body, state);
         Set<Object> changed = parts(body);
         try {
@@ -264,6 +264,11 @@ public final class ValueCodec implements Values {
             }
         }
         return fields;
+    }
+
+    @Override
+    public long fieldsWithConcurrentParts(Object body) {
+        return fieldsLeadingTo(body, part -> concurrent.get(part.getClass()));
     }
 
     @Override

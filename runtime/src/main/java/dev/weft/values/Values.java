@@ -6,7 +6,6 @@ import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public interface Values {
     /** The body's state, for a caller that will not save it. */
     byte[] peek(Object body);
 
-    /** See {@link dev.weft.thread.Application} for these eleven. */
+    /** See {@link dev.weft.thread.Application} for these twelve. */
     byte[] save(Object body);
 
     byte[] saveFields(Object body, byte[] base, long fields);
@@ -37,11 +36,13 @@ public interface Values {
 
     byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole);
 
-    boolean leadToChange(Object body, byte[] state, List<Object> values);
+    boolean leadToChange(Object body, byte[] state, Set<Object> values);
 
     String fieldNames(Object body, long fields);
 
     long concurrentFields(Object body);
+
+    long fieldsWithConcurrentParts(Object body);
 
     long restore(Object body, byte[] state, long keep);
 

@@ -177,7 +177,7 @@ final class LoneNode implements AutoCloseable {
             case "differing" ->
                 ((Counter) arguments[0]).value == ((byte[]) arguments[1])[0] ? 0L : (Long) arguments[2] & 1;
             case "isConstant" -> constant;
-            case "concurrentFields" -> 0L;
+            case "concurrentFields", "fieldsWithConcurrentParts" -> 0L;
             case "restore" -> {
                 if (restoreFails) {
                     throw new IllegalStateException("a hashCode threw");

@@ -3,6 +3,7 @@ package dev.weft.tests;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
@@ -11,6 +12,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +42,10 @@ class RacingWritesTest {
             }
         }
 
-        static void stopAt(String gate) {
+        static int stopAt(String gate) {
             open(gate + " reached");
             await(gate);
+            return 1;
         }
     }
 
@@ -66,6 +69,10 @@ class RacingWritesTest {
             shipped++;
         }
 
+        void ship(int first, int last) {
+            shipped += last - first + 1;
+        }
+
         @Override
         public String toString() {
             return "shipped " + shipped;
@@ -81,6 +88,9 @@ class RacingWritesTest {
         private final Map<String, Queue<String>> groups = new ConcurrentHashMap<>();
         private final Queue<String> inbox = new ConcurrentLinkedQueue<>();
         private final Map<String, Order> orders = new TreeMap<>(Map.of("old", new Order()));
+        private final Map<String, Queue<String>> lanes = new TreeMap<>(Map.of("a", new ConcurrentLinkedQueue<>()));
+        private final Queue<String> guarded = new ArrayDeque<>();
+        private int serial;
         private Object spoiler;
 
         void addToGroup(String item) {
@@ -94,13 +104,56 @@ class RacingWritesTest {
         }
 
         void addAndStop(String gate) {
-            inbox.add("free");
+            Objects.requireNonNull(lanes.get("a")).add("free");
             Gates.stopAt(gate);
         }
 
         synchronized void takeAndSpoil() {
-            inbox.remove();
+            Objects.requireNonNull(lanes.get("a")).remove();
             spoiler = new ThreadLocal<>();
+        }
+
+        void addUnderALock(String gate) {
+            synchronized (guarded) {
+                guarded.add("free");
+            }
+            Gates.open(gate);
+        }
+
+        synchronized void drainAndSpoil(String gate) {
+            drain();
+            Gates.stopAt(gate);
+            drain();
+            spoiler = new ThreadLocal<>();
+        }
+
+        private void drain() {
+            synchronized (guarded) {
+                guarded.clear();
+            }
+        }
+
+        private synchronized int next() {
+            return ++serial;
+        }
+
+        void shipWithASerial(String gate) {
+            Objects.requireNonNull(orders.get("old")).ship(next(), Gates.stopAt(gate));
+        }
+
+        void countAndSleep(String gate) throws InterruptedException {
+            serial = 1;
+            Thread.sleep(1);
+            Gates.stopAt(gate);
+        }
+
+        synchronized void countAndSpoil() {
+            serial = 2;
+            spoiler = new ThreadLocal<>();
+        }
+
+        synchronized int serial() {
+            return serial;
         }
 
         void register(String name) {
@@ -167,7 +220,7 @@ class RacingWritesTest {
         }
 
         synchronized String show() {
-            return "" + groups + inbox + orders + spoiler;
+            return "" + groups + inbox + guarded + orders + spoiler;
         }
     }
 
@@ -218,14 +271,43 @@ class RacingWritesTest {
         assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
     }
 
+    /** It is merged if the holder happens to stand still, and the call fails if not. */
+    @Test
+    void whatACallHasAddedUnderAPrivateLockIsThereIfItReturns() throws Exception {
+        for (int round = 0; round < 20; round++) {
+            String name = gate + round;
+            Desk desk = Weft.get(Desk.class, name);
+            LogicalThread<?> holder = start(() -> desk.drainAndSpoil(name));
+            desk.await(name);
+            Throwable failure = catchThrowable(start(() -> desk.addUnderALock(name))::join);
+            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+            if (failure == null) {
+                assertThat(desk.show()).contains("free");
+            } else {
+                assertThat(failure).cause().isInstanceOfAny(ThreadFailedError.class, RefusedError.class);
+            }
+        }
+    }
+
+    @Test
+    void aHoldersAssignmentIsUndoneBesideACallThatMadeOneBeforeItSlept() throws Exception {
+        LogicalThread<?> writer = start(() -> desk().countAndSleep(gate));
+        desk().await(gate);
+        assertThatThrownBy(desk()::countAndSpoil).isInstanceOf(RefusedError.class);
+        desk().open(gate);
+        writer.join(EVENTUALLY);
+        assertThat(desk().serial()).isEqualTo(1);
+    }
+
     @Test
     void aChangeThroughAStaticStaysIfTheHolderSeesItFirst() throws Exception {
         String name = gate;
         desk().register(name);
-        LogicalThread<?> writer = start(() -> Weft.get(Box.class, "{" + name + "}").call(() -> {
-            Registry.addAndStop(name);
-            return null;
-        }));
+        LogicalThread<?> writer =
+                start(() -> Weft.get(Box.class, "{" + name + "}").call(() -> {
+                    Registry.addAndStop(name);
+                    return null;
+                }));
         desk().await(name);
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> desk().addAndStay(pause));
@@ -244,6 +326,11 @@ class RacingWritesTest {
     @Test
     void soIsOneToAPartThatTheCallHasLetGoOf() throws Exception {
         assertRefusedBesideAHolder(() -> desk().shipAll(gate));
+    }
+
+    @Test
+    void soIsOneToAPartThatWasOnTheStack() throws Exception {
+        assertRefusedBesideAHolder(() -> desk().shipWithASerial(gate));
     }
 
     private void assertRefusedBesideAHolder(Work work) throws InterruptedException {
@@ -268,7 +355,7 @@ class RacingWritesTest {
         desk().open(gate);
         assertThat(reader.join(EVENTUALLY)).isEqualTo("shipped 0");
         undo(holder, pause);
-        assertThat(desk().show()).isEqualTo("{}[]{old=shipped 0}null");
+        assertThat(desk().show()).isEqualTo("{}[][]{old=shipped 0}null");
     }
 
     @Test

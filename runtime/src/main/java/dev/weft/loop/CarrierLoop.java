@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
  *   <li>poll the sockets, sleeping there if there is nothing to do;
  *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
  *       while threads are ready and the batch is young;
- *   <li>run Netty's tasks, which write each connection once.
+ *   <li>run Netty's tasks, which write each connection once;
+ *   <li>wake the threads of other schedulers.
  * </ol>
  *
  * All but the ready threads run on one virtual thread. So Netty sees a single owner whichever carrier leads.
@@ -50,6 +52,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final Thread thread = scheduler.newLoopThread(this::live);
     private final ManualIoEventLoop sockets;
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> outsiders = new ConcurrentLinkedQueue<>();
+    private final @Nullable JdkWorkers jdkWorkers = JdkWorkers.ifWanted();
     private final Pacer pacer = new Pacer(scheduler::noteCoreWait);
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
@@ -73,7 +77,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             // Netty asks again after it has armed its wake-up, so work that arrives in between is seen.
             @Override
             protected boolean canBlock() {
-                return maySleep && posted.isEmpty() && !scheduler.hasReady() && !closing && !failed.get();
+                return maySleep
+                        && posted.isEmpty()
+                        && outsiders.isEmpty()
+                        && !scheduler.hasReady()
+                        && !closing
+                        && !failed.get();
             }
         };
     }
@@ -127,6 +136,15 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     public void atBatchEnd(Runnable task) {
         batchEnd.add(task);
         wake();
+    }
+
+    @Override
+    public void wakeOutsiders(Runnable task) {
+        outsiders.add(task);
+        wake();
+        if (ended.getCount() == 0) {
+            runOutsiders();
+        }
     }
 
     @Override
@@ -236,6 +254,16 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             closeSockets();
             scheduler.stop();
             ended.countDown();
+            runOutsiders();
+            if (jdkWorkers != null) {
+                jdkWorkers.restore();
+            }
+        }
+    }
+
+    private void runOutsiders() {
+        for (Runnable task = outsiders.poll(); task != null; task = outsiders.poll()) {
+            task.run();
         }
     }
 
@@ -246,6 +274,10 @@ public final class CarrierLoop implements Loop, AutoCloseable {
             long start = nanoTime();
             long sleepNanos = runBatch(start);
             sockets.runNonBlockingTasks(0);
+            runOutsiders();
+            if (jdkWorkers != null) {
+                jdkWorkers.fit(start, scheduler.leaderOs());
+            }
             sleepNanos = pace(start, sleepNanos);
             sockets.run(sleepNanos == 0 || last ? NO_WAIT : sleepNanos, NO_TASKS);
             maySleep = false;

@@ -26,6 +26,14 @@ public interface Loop {
      */
     void atBatchEnd(Runnable task);
 
+    /**
+     * Runs a task that wakes threads of another scheduler. It may be put off until the batch's messages have left, since
+     * a woken thread tends to take its waker's core, and then to ask for the lock. The caller holds the lock.
+     */
+    default void wakeOutsiders(Runnable task) {
+        task.run();
+    }
+
     /** An unstarted virtual thread on this loop's first-in-first-out scheduler. Any thread may call this. */
     Thread newThread(Runnable body, Gate gate);
 

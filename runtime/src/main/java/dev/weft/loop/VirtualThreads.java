@@ -30,6 +30,10 @@ public final class VirtualThreads {
         }
     }
 
+    static Executor jdkScheduler() {
+        return Internals.JDK_SCHEDULER;
+    }
+
     /** Keeps a virtual thread on its carrier, even if it blocks, until the matching {@link #unpin}. */
     static void pin() {
         setPinned(true);

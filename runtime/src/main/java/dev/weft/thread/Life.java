@@ -27,6 +27,7 @@ final class Life implements Threads.Outcome {
     /** Whether the task of a started thread has come to its end. */
     boolean exited;
 
+    private volatile boolean ended;
     private @Nullable Object value;
     private @Nullable Throwable thrown;
     private byte @Nullable [] encoded;
@@ -53,6 +54,11 @@ final class Life implements Threads.Outcome {
     void end(@Nullable Object result, @Nullable Throwable failure) {
         value = result;
         thrown = failure;
+        ended = true;
+    }
+
+    /** Comes after {@link #end}. */
+    void wakeJoiners() {
         done.countDown();
     }
 
@@ -63,7 +69,7 @@ final class Life implements Threads.Outcome {
 
     @Override
     public boolean isDone() {
-        return done.getCount() == 0;
+        return ended;
     }
 
     @Override
@@ -73,7 +79,7 @@ final class Life implements Threads.Outcome {
         }
         if (nanos == Long.MAX_VALUE) {
             done.await();
-        } else if (!done.await(nanos, TimeUnit.NANOSECONDS)) {
+        } else if (!done.await(nanos, TimeUnit.NANOSECONDS) && !ended) {
             throw new TimeoutException("thread " + thread + " has not ended");
         }
     }

@@ -145,6 +145,7 @@ final class Origin {
             return;
         }
         life.end(value, thrown);
+        site.loop.wakeOutsiders(life::wakeJoiners);
         if (thrown instanceof ThreadFailedError) {
             admission.failed(site.loop.nanoTime());
         }

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * thousands tried again by themselves, they would take the cores and the lock that interrupts and the backlog need.
  */
 final class StartQueue {
-    private static final long ROUND_NANOS = Limits.MILLI;
-    private static final int MOST_IN_A_ROUND = 128;
+    /** A round lasts this long, and so does the gap after it. A process that is itself behind thus starts few threads. */
+    private static final long ROUND_NANOS = Limits.MILLI / 2;
+
+    private static final int LEAST_IN_A_ROUND = 8;
 
     /** One start. As a step, it is done once the start has been made, or has waited too long. */
     static final class Ticket implements BooleanSupplier {
@@ -60,7 +62,10 @@ final class StartQueue {
     }
 
     private void serve() {
-        for (int left = MOST_IN_A_ROUND; left > 0 && !tickets.isEmpty(); left--) {
+        long until = site.loop.nanoTime() + ROUND_NANOS;
+        for (int served = 0;
+                !tickets.isEmpty() && (served < LEAST_IN_A_ROUND || site.loop.nanoTime() - until < 0);
+                served++) {
             Ticket first = tickets.element();
             if (first.starter.death == null) {
                 if (site.origin.hasRoom()) {

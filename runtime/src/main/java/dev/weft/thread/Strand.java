@@ -281,8 +281,11 @@ final class Strand implements Loop.Gate {
     }
 
     void wake() {
-        if (blocked) {
-            LockSupport.unpark(thread);
+        Thread parked = blocked ? thread : null;
+        if (parked != null && life != null && life.ordinary) {
+            site.loop.wakeOutsiders(() -> LockSupport.unpark(parked));
+        } else {
+            LockSupport.unpark(parked);
         }
     }
 

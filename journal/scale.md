@@ -141,6 +141,7 @@ None of this has run on real machines.
 **The barrier.** The first answer gave everybody 30 s when over 16 reports were missing. That only put off the same eviction, and
 kept the lost shards unserved meanwhile. Now a member names the peers that it waits for. In `slow_member` at 400 nodes the barrier
 was still open 15 s after the first kill in 4 of 4 seeds; with the names, only the slow node went in all four.
+That alone would evict a crowd that is overloaded itself at 6 s, so the patience grows with the number that would go.
 
 The first version let a tie fall on the awaited member. A node that read none of its messages then named a healthy peer, and
 got it evicted. A tie now falls on the one that owes a report. Passing these waits to the judge of broken links was weighed,

@@ -16,6 +16,11 @@ final class Barrier {
     /** Longer than it takes to evict a silent member that others' reports are waiting for. */
     private static final int REPORT_TICKS = Ticks.ofMillis(6_000);
 
+    /** Many that are slow at once are more likely overloaded than broken, and their loss would take shards' copies along. */
+    private static final int TICKS_PER_FURTHER_LAGGARD = Ticks.ofMillis(1_500);
+
+    private static final int LONGEST_TICKS = Ticks.ofMillis(30_000);
+
     private final Watch watch;
     private final Laggards laggards;
     private final Map<Long, ToController.Report> reports = new HashMap<>();
@@ -73,7 +78,10 @@ final class Barrier {
         if (missing.isEmpty() && jury.leasesOver(state.leaseWaits())) {
             verdicts.add(new Command.Stabilize(view.fenceEpoch()));
         } else if (age(view) > REPORT_TICKS) {
-            laggards.among(missing, state)
+            long most = age(view) > LONGEST_TICKS
+                    ? Long.MAX_VALUE
+                    : 1 + (age(view) - REPORT_TICKS) / TICKS_PER_FURTHER_LAGGARD;
+            laggards.among(missing, state, most)
                     .forEach(member ->
                             verdicts.add(new Command.Evict(member, "it did not stop its dead threads in time")));
         }

@@ -48,8 +48,11 @@ final class Laggards {
         waits.clear();
     }
 
-    /** Those that owe a report and wait for nobody, and then as few as will end all the long waits of the others. */
-    Set<Long> among(List<Long> missing, ClusterState state) {
+    /**
+     * Those that owe a report and wait for nobody, and then as few as will end all the long waits of the others. None, if
+     * that makes more than {@code most}.
+     */
+    Set<Long> among(List<Long> missing, ClusterState state, long most) {
         Set<Long> owing = Set.copyOf(missing);
         waits.entrySet().removeIf(wait -> isOver(wait.getValue()) || !owing.contains(wait.getKey().by));
         Set<Long> laggards = new LinkedHashSet<>(missing);
@@ -62,12 +65,12 @@ final class Laggards {
                 open.add(wait);
             }
         });
-        while (!open.isEmpty()) {
+        while (!open.isEmpty() && laggards.size() <= most) {
             long worst = inMost(open, owing);
             laggards.add(worst);
             open.removeIf(wait -> wait.by == worst || wait.of == worst);
         }
-        return laggards;
+        return laggards.size() <= most ? laggards : Set.of();
     }
 
     private boolean isOver(Span span) {

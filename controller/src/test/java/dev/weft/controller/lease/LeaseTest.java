@@ -189,6 +189,31 @@ class LeaseTest {
     }
 
     @Test
+    void aCrowdThatDoesNotReportGetsLonger() {
+        List<Member> crowd = IntStream.range(0, 20)
+                .mapToObj(i -> cluster.client("client-" + i, "app"))
+                .toList();
+        cluster.settle();
+        crowd.forEach(member -> member.reports = false);
+        b.client.condemn(new ThreadId(1, 1), "a test");
+
+        world.run(29_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+        world.await(1_500, () -> crowd.stream().noneMatch(member -> member.expulsions.isEmpty()));
+    }
+
+    @Test
+    void twoThatDoNotReportGetALittleLongerThanOne() {
+        a.reports = false;
+        c.reports = false;
+        b.client.condemn(new ThreadId(1, 1), "a test");
+
+        world.run(7_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+        world.await(1_000, () -> !a.expulsions.isEmpty() && !c.expulsions.isEmpty());
+    }
+
+    @Test
     void aCrowdThatWaitsForOneMemberIsSparedThoughThatOneHasReported() {
         List<Member> crowd = IntStream.range(0, 20)
                 .mapToObj(i -> cluster.client("client-" + i, "app"))

@@ -109,14 +109,14 @@ final class Leader {
     }
 
     /** Follows a view that still has this term. */
-    void update(Layout layout, long stableEpoch) {
+    void update(Layout layout, View view) {
         Entry now = layout.entry(replica.shard);
         boolean revised = now.revision() != entry.revision();
         boolean newVoters = now.lineup() != entry.lineup();
         entry = now;
-        stable = stableEpoch >= now.fence();
+        stable = view.stableEpoch() >= now.fence();
         paced = now.successor() != Node.NONE
-                && layout.nodes().size() > View.FEW_MEMBERS
+                && view.isLarge()
                 && !layout.nodes().get(self).draining();
         if (revised) {
             reported = false;

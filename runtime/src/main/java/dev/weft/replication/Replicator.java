@@ -217,7 +217,7 @@ public final class Replicator implements Shards {
                 if (replica.leader == null) {
                     replica.leader = new Leader(site, replica, layout.entry(replica.shard));
                 }
-                replica.leader.update(layout, view.stableEpoch());
+                replica.leader.update(layout, view);
             }
         }
     }

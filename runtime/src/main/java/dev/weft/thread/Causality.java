@@ -13,9 +13,6 @@ import java.util.ArrayDeque;
 final class Causality {
     private static final int MAX_DEPS = 96;
 
-    /** Whoever is handed a dependency must ask its primary. With more nodes than this, few questions share a message. */
-    private static final int MOST_NODES_FOR_TRAVEL = 32;
-
     private static final long SWEEP_NANOS = 10 * Limits.MILLI;
     private static final long SLOW_NANOS = 50 * Limits.MILLI;
 
@@ -33,8 +30,9 @@ final class Causality {
         this.site = site;
     }
 
+    /** Whoever is handed a dependency must ask its primary. Among many nodes, few questions share a message. */
     void viewChanged(View view) {
-        depsStayHome = view.members().stream().filter(View.Member::isNode).count() > MOST_NODES_FOR_TRAVEL;
+        depsStayHome = view.members().stream().filter(View.Member::isNode).count() > View.FEW_MEMBERS;
     }
 
     boolean depsTravel() {

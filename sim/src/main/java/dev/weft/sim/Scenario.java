@@ -11,6 +11,7 @@ enum Scenario {
     RANDOM(0, Scripts::random),
     MACHINE_LOSS(100, Scripts::machineLoss),
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
+    LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     SLOW_MEMBER(40, Scripts::slowMember),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);

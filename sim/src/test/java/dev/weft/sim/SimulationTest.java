@@ -40,6 +40,11 @@ class SimulationTest {
     }
 
     @Test
+    void theErrorIsInTimeWhenLeasesLapseFirst() throws InterruptedException {
+        assertPasses(50, Scenario.LAPSE_THEN_LOSS);
+    }
+
+    @Test
     void theBarrierEvictsOnlyTheMemberThatAllWaitFor() throws InterruptedException {
         assertPasses(2, Scenario.SLOW_MEMBER);
     }

@@ -67,7 +67,22 @@ public final class Scripts {
             ControllerHost other = cluster.controllers.get((cluster.controllers.indexOf(leader) + 1) % 3);
             faults.after(timeline.between(SECOND, 4 * SECOND), () -> pause(leader, 9 * SECOND));
             faults.after(timeline.between(2 * SECOND, 4 * SECOND), () -> pause(other, 9 * SECOND));
-            faults.after(5 * SECOND, () -> expect(plan.isDone(), "P6", plan + " has no error after 5 s"));
+            expectErrorInTime(plan);
+        });
+    }
+
+    /** The controllers freeze first, so leases lapse, and then the last node of a chain does. */
+    public void lapseThenLoss() {
+        List<Ref> chain = objectsApart(timeline.random.nextInt(2, 4));
+        Plan plan = workload.sleepAtEndOf(chain, cluster.clients.getFirst(), SLEEP_NANOS);
+        faults.after(timeline.between(SECOND, 5 * SECOND), () -> {
+            MemberHost callee = owner(chain.getLast());
+            long outage = timeline.between(2_500 * MILLI, 9 * SECOND);
+            cluster.controllers.forEach(controller -> pause(controller, outage));
+            faults.after(timeline.between(0, 4 * SECOND), () -> {
+                pause(callee, 12 * SECOND);
+                expectErrorInTime(plan);
+            });
         });
     }
 
@@ -142,6 +157,10 @@ public final class Scripts {
                 timeline.fail("Progress", "a healthy member was lost: " + reason);
             }
         });
+    }
+
+    private void expectErrorInTime(Plan plan) {
+        faults.after(5 * SECOND, () -> expect(plan.isDone(), "P6", plan + " has no error after 5 s"));
     }
 
     private void expect(boolean holds, String invariant, String otherwise) {

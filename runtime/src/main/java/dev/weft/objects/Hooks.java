@@ -47,6 +47,7 @@ public final class Hooks {
         PLAIN.filled = -1;
         PLAIN.glanced = -1;
         PLAIN.handled = -1;
+        PLAIN.unguarded = -1;
     }
 
     /** What the JVM locks in place of a shared object. */
@@ -235,10 +236,14 @@ public final class Hooks {
                 || (type == TreeSet.class && ((TreeSet<?>) value).comparator() == null);
     }
 
+    /** Such code may be in any class, which does not tell what it picks up. */
     public static boolean readsHere(@Nullable Object target, long mask) {
         Frame frame = frameIn(Identity.of(target));
         if (frame != null) {
             reached(frame, mask);
+            if ((frame.unguarded & mask) != mask) {
+                frame.unguarded |= mask;
+            }
         }
         return frame != null;
     }

@@ -41,7 +41,7 @@ public final class Frame {
     private long handledBefore;
 
     /** The aliased fields of which the call may have used any part without the monitor, and not only {@link #aliases}. */
-    long unguarded;
+    public long unguarded;
 
     /** By identity: what it has picked up without the monitor after a save, and may lead into the state. */
     @Nullable

@@ -69,13 +69,20 @@ final class Undoing {
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 // Another thread may have taken the change back before it was saved; see Drafter.
-                long hidden = (concurrent & frame.handled) | (undone & frame.unsure() & frame.everHandled());
+                long handled = isBlockedInTheJdk(frame) ? frame.handled : frame.everHandled();
+                long hidden = (concurrent & handled) | (undone & frame.unsure() & frame.everHandled());
                 long erased = pending(frame) & (overwritten | hidden);
                 if (frame.strand != saver && (((frame.touched() | frame.glanced) & replaced) | erased) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
                 }
             }
         }
+    }
+
+    /** What it waits for there, such as room in a queue, has yet to happen. */
+    private static boolean isBlockedInTheJdk(Frame frame) {
+        Thread thread = frame.strand.thread;
+        return frame.strand.activeIn == frame.cell && thread != null && thread.getState() != Thread.State.RUNNABLE;
     }
 
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */

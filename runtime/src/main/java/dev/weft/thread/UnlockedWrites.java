@@ -103,7 +103,11 @@ final class UnlockedWrites {
     /** Follows {@link #pausing}. What blocked may itself have changed a concurrent field, as a queue's take does. */
     void woke(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && strand.death == null && maySave(frame) && !isExact(frame) && frame.unreleased() != 0) {
+        if (frame == null) {
+            return;
+        }
+        frame.handled = frame.everHandled();
+        if (strand.death == null && maySave(frame) && !isExact(frame) && frame.unreleased() != 0) {
             changedEarlier(frame, frame.marked() & site.app.concurrentFields(frame.body()));
             entered(frame);
         }

@@ -10,6 +10,7 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
@@ -84,6 +85,19 @@ final class AliasSites {
     void before(int index) {
         if (!site.readsNoted) {
             handle(index);
+        }
+        if (site.listing.at(index) instanceof ReturnInstruction && !produced.isEmpty()) {
+            returning(site);
+        }
+    }
+
+    /** With the method's result on the stack, and its monitor left. The caller may be in any class. */
+    static void returning(MethodWeaver site) {
+        if (site.stateSlot >= 0
+                && !site.owner.hierarchy.isImmutable(
+                        site.method.methodTypeSymbol().returnType())) {
+            site.code.dup().aload(site.stateSlot).loadConstant(ALL);
+            site.hook("pickedUp");
         }
     }
 

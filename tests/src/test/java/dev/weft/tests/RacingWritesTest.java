@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A call without the monitor runs at the very time that a holder does, or while the state cannot be saved. */
@@ -139,6 +140,10 @@ class RacingWritesTest {
 
         void shipWithASerial(String gate) {
             Objects.requireNonNull(orders.get("old")).ship(next(), Gates.stopAt(gate));
+        }
+
+        void shipInAStream(String gate) {
+            Stream.generate(this::find).limit(1).forEach(order -> order.ship(1, Gates.stopAt(gate)));
         }
 
         void countAndSleep(String gate) throws InterruptedException {
@@ -331,6 +336,11 @@ class RacingWritesTest {
     @Test
     void soIsOneToAPartThatWasOnTheStack() throws Exception {
         assertRefusedBesideAHolder(() -> desk().shipWithASerial(gate));
+    }
+
+    @Test
+    void soIsOneToAPartThatOnlyOtherCodeHad() throws Exception {
+        assertRefusedBesideAHolder(() -> desk().shipInAStream(gate));
     }
 
     private void assertRefusedBesideAHolder(Work work) throws InterruptedException {

@@ -34,6 +34,9 @@ passes over the saved state. A release pays only for keeping the list of objects
 - *That an unchanged field has no unsaved change.* A call added to a queue, and the holder took the element out before the
   call saved. The queue equalled its saved self, and the element went with the holder's undoing. `BusyTakersTest` lost
   dozens of 4,000 writes in one round. No earlier test had let anyone take anything out.
+- *That a blocking call has made its change before it blocks.* `offer` with a timeout adds after the frame's save, and the
+  holder can take the element before the frame runs again. `BusyTakersTest` lost one write that way, in one of three runs on
+  two cores. The cause was found by reading, not from a trace.
 
 ## One record of what is unsaved
 

@@ -44,6 +44,7 @@ public final class Hooks {
     static {
         PLAIN.written = -1;
         PLAIN.reached = -1;
+        PLAIN.viaTransient = -1;
         PLAIN.filled = -1;
         PLAIN.glanced = -1;
         PLAIN.handled = -1;
@@ -178,8 +179,11 @@ public final class Hooks {
         }
     }
 
+    /** A transient field's mask has all the bits. */
     public static void reached(Frame frame, long mask) {
-        if ((frame.reached & mask) != mask) {
+        if (mask == -1 && frame.viaTransient == 0) {
+            frame.viaTransient = mask;
+        } else if (mask != -1 && (frame.reached & mask) != mask) {
             frame.reached |= mask;
         }
     }
@@ -241,7 +245,7 @@ public final class Hooks {
         Frame frame = frameIn(Identity.of(target));
         if (frame != null) {
             reached(frame, mask);
-            if ((frame.unguarded & mask) != mask) {
+            if (mask != -1 && (frame.unguarded & mask) != mask) {
                 frame.unguarded |= mask;
             }
         }

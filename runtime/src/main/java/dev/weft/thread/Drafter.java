@@ -28,7 +28,7 @@ final class Drafter {
         if (!draft.whole() && draft.state() != base) {
             Overlap.disturb(site, frame.cell, site.app.sharing(body, base, frame.marked() | asTheyAre));
             if (others != 0 && frame.hasHeldParts()) {
-                long related = frame.reached | frame.aliased | site.app.sharing(body, base, others);
+                long related = frame.changed() | frame.aliased | site.app.sharing(body, base, others);
                 followMovedParts(frame, body, draft.state(), related & ~others);
             }
         }
@@ -36,11 +36,11 @@ final class Drafter {
     }
 
     private Saves.Draft alone(Frame frame, Object body) {
-        frame.overlap = null;
         // A field that a dead thread wrote without the monitor is saved as it is, or this write would go with it.
-        return frame.cell.stains == 0
-                ? new Saves.Draft(site.app.save(body), true)
-                : new Saves.Draft(saveFields(body, base(frame), 0, frame.touched()), false);
+        boolean whole = frame.cell.stains == 0;
+        byte[] state = whole ? site.app.save(body) : saveFields(body, base(frame), 0, frame.touched());
+        frame.overlap = null;
+        return new Saves.Draft(state, whole);
     }
 
     private byte[] beside(Frame frame, Object body, long others, long asTheyAre) {
@@ -63,15 +63,14 @@ final class Drafter {
         Cell cell = frame.cell;
         Overlap overlap = frame.overlap();
         long handled = frame.everHandled();
-        // The holder may take the call's change back, as when it empties a queue. Without a race, it can do so only in
-        // a
-        // concurrent part, or after the call has tried to save and has left its private lock.
+        // The holder may take the call's change back, as when it empties a queue. Without a race it can do so only
+        // in a concurrent part, or after the call has tried to save and has left its private lock.
         long concurrent = site.app.fieldsWithConcurrentParts(body);
         long hidden = overlap.disturbed(cell) | (overlap.holderStoodStill(cell) ? 0 : concurrent);
         long changed = overlap.before == null ? fields : site.app.changedSince(body, overlap.before, fields);
         long doubtful = changed | (fields & (frame.unsure() | (hidden & handled)));
         long differing = site.app.differing(body, base(frame), doubtful);
-        long own = frame.changed() | (exact ? changed : 0) | (handled & frame.unguarded);
+        long own = frame.used() | (exact ? changed : 0) | (handled & frame.unguarded);
         if ((differing & handled & ~own) != 0
                 && frame.aliases != null
                 && site.app.leadToChange(body, base(frame), frame.aliases)) {

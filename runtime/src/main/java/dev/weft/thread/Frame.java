@@ -21,6 +21,9 @@ public final class Frame {
     /** The fields whose mutable contents were reached, and so may have changed, since the last save. */
     public long reached;
 
+    /** All fields, if a transient one was reached since the last save. It may lead anywhere, but seldom does. */
+    public long viaTransient;
+
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
     public long filled;
 
@@ -180,7 +183,7 @@ public final class Frame {
 
     /** The call's code picks up a value that may lead into these fields. */
     public void pickUp(@Nullable Object value, long fields) {
-        if ((aliased & ~unguarded & fields) != 0 && lacksMonitor()) {
+        if (((aliased | viaTransient) & ~unguarded & fields) != 0 && lacksMonitor()) {
             keep(value);
         }
     }
@@ -242,7 +245,7 @@ public final class Frame {
 
     /** Whether the call may have had a mutable part in hand. Counters and arrays of primitives give it none. */
     public boolean hasHeldParts() {
-        return doubted || (reached | aliased) != 0;
+        return doubted || (reached | viaTransient | aliased) != 0;
     }
 
     long marked() {
@@ -251,12 +254,18 @@ public final class Frame {
 
     /** The fields whose contents may have changed since the last save. */
     long changed() {
+        return used() | viaTransient;
+    }
+
+    /** Those of them that the code has named. */
+    long used() {
         return reached | filled;
     }
 
     void markSaved() {
         unguarded |= lacksMonitor() ? reached : 0;
-        aliased |= reached;
+        aliased |= reached | viaTransient;
+        viaTransient = 0;
         written = 0;
         reached = 0;
         filled = 0;
@@ -266,7 +275,7 @@ public final class Frame {
 
     /** The frame pauses with its changes unsaved. */
     void leaveSave() {
-        overlap().setUnsure(cell, marked(), changed());
+        overlap().setUnsure(cell, marked(), used());
         handledBefore |= handled;
         handled = 0;
     }

@@ -114,7 +114,7 @@ final class Undoing {
     private long keptFor(Cell cell, Strand saver) {
         try (var _ = site.loop.lock()) {
             long kept = cell.ofLiving(
-                    site, saver, frame -> frame.written | (frame.strand == cell.holder ? frame.changed() : 0));
+                    site, saver, frame -> frame.written | (frame.strand == cell.holder ? frame.marked() : 0));
             return cell.holder == null || cell.holder == saver ? kept : kept | cell.heldTouched;
         }
     }

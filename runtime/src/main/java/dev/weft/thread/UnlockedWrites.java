@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,10 @@ final class UnlockedWrites {
         }
     }
 
-    /** The thread is about to block. While there is no holder, the save is left to the next one, unless the frame has assigned a field, which no undoing would put back. */
+    /**
+     * The thread is about to block. While there is no holder, the save is left to the next one, unless the frame has
+     * assigned a field: no undoing would put that back.
+     */
     void pausing(Strand strand) {
         Frame frame = strand.frame;
         if (frame == null || frame.touched() == 0 || frame.cell.holder == strand || strand.death != null) {
@@ -74,18 +78,29 @@ final class UnlockedWrites {
                 return;
             }
         }
-        save(frame, 0);
+        if (maySave(frame) && saveIfPossible(strand, cell, body -> drafter.draft(frame, body, 0))) {
+            frame.markSaved();
+        } else {
+            frame.leaveSave();
+        }
     }
 
     /** Makes the save that paused frames have left, for a new holder that has run no code yet. */
     void saveForPaused(Strand holder, Cell cell) {
         cell.saveBeforeHold = false;
         if (cell.body != null && maySave(holder, cell)) {
-            saves.save(holder, cell, body -> {
-                byte[] state = ifPossible(() -> site.app.save(body));
-                return new Saves.Draft(state != null ? state : Objects.requireNonNull(cell.state()), state != null);
-            });
+            saveIfPossible(holder, cell, body -> new Saves.Draft(site.app.save(body), true));
         }
+    }
+
+    private boolean saveIfPossible(Strand strand, Cell cell, Function<Object, Saves.Draft> encoder) {
+        boolean[] possible = {false};
+        saves.save(strand, cell, body -> {
+            Saves.Draft draft = ifPossible(() -> encoder.apply(body));
+            possible[0] = draft != null;
+            return draft != null ? draft : new Saves.Draft(Objects.requireNonNull(cell.state()), false);
+        });
+        return possible[0];
     }
 
     /** Follows {@link #calling}. */

@@ -95,7 +95,7 @@ public final class ForgetfulThreads implements Threads {
         } finally {
             switchTo(frame, outer);
             synchronized (cell) {
-                long fields = frame.written | frame.reached | frame.filled;
+                long fields = frame.written | frame.reached | frame.viaTransient | frame.filled;
                 if (cell.state != null && cell.body != null && fields != 0) {
                     SAVES.incrementAndGet();
                     cell.state = application.saveFields(cell.body, cell.state, fields);

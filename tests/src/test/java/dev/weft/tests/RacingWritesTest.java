@@ -88,7 +88,7 @@ class RacingWritesTest {
     static class Desk {
         private final Map<String, Queue<String>> groups = new ConcurrentHashMap<>();
         private final Queue<String> inbox = new ConcurrentLinkedQueue<>();
-        private final Map<String, Order> orders = new TreeMap<>(Map.of("old", new Order()));
+        final Map<String, Order> orders = new TreeMap<>(Map.of("old", new Order()));
         private final Map<String, Queue<String>> lanes = new TreeMap<>(Map.of("a", new ConcurrentLinkedQueue<>()));
         private final Queue<String> guarded = new ArrayDeque<>();
         private int serial;
@@ -144,6 +144,12 @@ class RacingWritesTest {
 
         void shipInAStream(String gate) {
             Stream.generate(this::find).limit(1).forEach(order -> order.ship(1, Gates.stopAt(gate)));
+        }
+
+        void sleepAsTheWorker() throws InterruptedException {
+            spoiler = Thread.currentThread();
+            Thread.sleep(1);
+            spoiler = null;
         }
 
         void countAndSleep(String gate) throws InterruptedException {
@@ -229,6 +235,19 @@ class RacingWritesTest {
         }
     }
 
+    static class LoggingDesk extends Desk {
+        private final transient StringBuilder log = new StringBuilder();
+
+        void logAndOrder(String gate) {
+            log.append("ordering");
+            synchronized (this) {
+                orders.put("free", new Order());
+            }
+            Gates.stopAt(gate);
+            log.append("ordered");
+        }
+    }
+
     private final String gate = UUID.randomUUID().toString();
 
     private Desk desk() {
@@ -246,8 +265,8 @@ class RacingWritesTest {
         });
     }
 
-    private LogicalThread<?> hold(Box pause) throws InterruptedException {
-        LogicalThread<?> holder = start(() -> desk().orderAndStay(pause));
+    private static LogicalThread<?> hold(Desk desk, Box pause) throws InterruptedException {
+        LogicalThread<?> holder = start(() -> desk.orderAndStay(pause));
         pause.awaitCount(1);
         return holder;
     }
@@ -347,7 +366,7 @@ class RacingWritesTest {
         LogicalThread<?> writer = start(work);
         desk().await(gate);
         Box pause = Box.fresh();
-        LogicalThread<?> holder = hold(pause);
+        LogicalThread<?> holder = hold(desk(), pause);
         desk().open(gate);
         assertThatThrownBy(() -> writer.join(EVENTUALLY))
                 .cause()
@@ -361,11 +380,30 @@ class RacingWritesTest {
         LogicalThread<String> reader = Weft.start(() -> desk().describe(gate));
         desk().await(gate);
         Box pause = Box.fresh();
-        LogicalThread<?> holder = hold(pause);
+        LogicalThread<?> holder = hold(desk(), pause);
         desk().open(gate);
         assertThat(reader.join(EVENTUALLY)).isEqualTo("shipped 0");
         undo(holder, pause);
         assertThat(desk().show()).isEqualTo("{}[][]{old=shipped 0}null");
+    }
+
+    @Test
+    void norIsOneThatUsesATransientField() throws Exception {
+        LoggingDesk desk = Weft.get(LoggingDesk.class, gate);
+        LogicalThread<?> writer = start(() -> desk.logAndOrder(gate));
+        desk.await(gate);
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = hold(desk, pause);
+        desk.open(gate);
+        writer.join(EVENTUALLY);
+        undo(holder, pause);
+        assertThat(desk.show()).contains("free").doesNotContain("held");
+    }
+
+    @Test
+    void aCallMayBlockWhileItsObjectCannotBeSaved() throws Exception {
+        desk().sleepAsTheWorker();
+        assertThat(desk().show()).endsWith("null");
     }
 
     @Test
@@ -376,7 +414,7 @@ class RacingWritesTest {
         LogicalThread<?> spoiler = start(() -> desk().spoilAndStop(gate));
         desk().await(gate);
         Box pause = Box.fresh();
-        LogicalThread<?> holder = hold(pause);
+        LogicalThread<?> holder = hold(desk(), pause);
         desk().open(gate);
         spoiler.join(EVENTUALLY);
         writersPause.add(1);

@@ -18,6 +18,28 @@ Single runs on a 32-vCPU AMD EPYC guest that other work shared.
 | Appoint no new carrier for one that only waits for the loop lock | kept. Each new one waited for the same holder |
 | Lower the priority of the collector's threads | kept for local clusters with under a core for each process. On two cores a cycle took two thirds of a process's share, and nearly every late interrupt met one |
 
+## A cold client
+
+Interrupts were still late in the first seconds of `weft check --root --nodes 8 --rate 2000 --live 5000`, on 14 vCPUs. The
+guess was cold nodes. A probe of each loop showed nodes' turns of at most 100 ms, and clients' turns of up to 460 ms. The
+compilers took 45% of the cores, which left each process about one. A client's leader shared that with 14 workers of the JDK's
+scheduler, and ran for a tenth of the time.
+
+Each figure is the slowest of about 1,000 interrupts in one run, with load for 7 to 15 s. Some runs were instrumented. Each row adds to the one above.
+
+| change | slowest interrupt, ms |
+| --- | --- |
+| none | 375, 491, 529, 579 |
+| Threads that wait to start another stand in a queue, and do not poll. Waiters for the loop lock look for themselves every 2 ms | 195 to 337 in 7 runs |
+| The application's threads are woken after the batch. Half the leader's pre-emptions had been by a thread that it had just woken | 204, 251 |
+| The JDK's scheduler follows the cores that the process gets | 81 to 222 in 11 runs, median 155 |
+
+| not kept | why |
+| --- | --- |
+| Two workers, by an option for local clusters | as good (89, 93), but a client that `weft run` starts would not have it |
+| A higher priority for the carriers | no better (136, 146 with two workers), and needs root |
+| Only the loop's thread looks for the lock | no gain (206, 264) |
+
 ## What went wrong
 
 - The lower priority was first the default. Where processes share one scheduling group, as under systemd, it made the

@@ -123,15 +123,19 @@ weighed, and none was built.
 The wait belongs to the release: with the lock held until the save, the thread would have stood there for as long before
 it called `interrupt`. A client never waits in this way, since it sees only saved writes.
 
-Two 30-minute runs, at e549349 and 625df70, each had one late interrupt in about 480,000, of 277 and 848 ms. Both were sent
-from inside an object while another node was failing, and left just after that node's eviction or barrier; interrupts
-around them took milliseconds. The object has no state, but takes on the dependencies of every thread that passes through
-it. So this wait is the likely cause, though the record does not show dependencies. Letting an object with no state and no
-holder take on none would remove these two cases, and has not been tried.
+Three 30-minute runs, at e549349, 625df70 and 5fad51f, each had one such late interrupt in about 480,000, of 277, 848 and
+1,361 ms. All were sent from inside an object while another node was failing, and left just after that node's eviction or
+barrier. The object has no state, but took on the dependencies of every thread that passed through it. The record does not
+show dependencies; `InheritedWritesTest` shows the wait.
 
-A third run, at 5fad51f, had one more of this kind, of 1.4 s, which ended with the eviction of three nodes that had been
-paused and killed. It also had ten other late interrupts. The four of those that were printed came from a cold start, where the
-first two runs had none.
+| option | result |
+| --- | --- |
+| An object that cannot change takes on nothing from a thread that only runs in it | kept. It has no way to pass anything on but its monitor |
+| Any frame that writes nothing gives nothing | not built. Other frames see a write without the monitor at once, so the object must have the writer's dependencies beforehand |
+
+The simulation's plans pass through such objects and interrupt from them. That tests the rule's safety, but not the wait: with
+the rule turned off, 6,000 seeds had no late interrupt. The only late one came with the rule on, from an interrupter that had
+itself just made its object while one of two copies was paused. That write is its own, so plans make the object first.
 
 ## A complaint from the past
 

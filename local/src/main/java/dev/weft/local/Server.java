@@ -46,8 +46,13 @@ public final class Server {
     public static List<String> crowdingOptions(int nodes) {
         double coresEach = (double) Runtime.getRuntime().availableProcessors() / (nodes + OTHER_PROCESSES);
         List<String> options = new ArrayList<>();
-        if (coresEach < 1) {
+        // A loop, a compiler and the collector's two threads would share it.
+        if (coresEach < 2) {
             options.add("-Dweft.lowerCollector=true");
+        }
+        // The loops cannot fill the machine, so cold code gets compiled with what they leave.
+        if (coresEach >= 1) {
+            options.add("-Dweft.lowerColdOptimiser=true");
         }
         // They would take many minutes over the optimising compiler, and miss their time limits meanwhile.
         if (coresEach < 0.25) {

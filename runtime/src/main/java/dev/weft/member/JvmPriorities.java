@@ -34,8 +34,10 @@ public final class JvmPriorities {
         if (Boolean.getBoolean("weft.lowerCollector")) {
             lower(COLLECTOR);
         }
-        // A crash has every survivor compile its hot code again. Not at the start: cold code costs far more than that.
-        if (Boolean.getBoolean("weft.lowerWarmOptimiser")) {
+        // A crash has a survivor compile its hot code again. Lowered at once, on full cores, it would stay cold.
+        if (Boolean.getBoolean("weft.lowerColdOptimiser")) {
+            lower(OPTIMISER);
+        } else if (Boolean.getBoolean("weft.lowerWarmOptimiser")) {
             Thread.ofPlatform().name("weft-warmth").daemon().start(() -> {
                 awaitWarmth();
                 lower(OPTIMISER);

@@ -36,7 +36,7 @@ passes over the saved state. A release pays only for keeping the list of objects
   dozens of 4,000 writes in one round. No earlier test had let anyone take anything out.
 - *That a blocking call has made its change before it blocks.* `offer` with a timeout adds after the frame's save, and the
   holder can take the element before the frame runs again. `BusyTakersTest` lost one write that way, in one of three runs on
-  two cores. The cause was found by reading, not from a trace.
+  two cores. So did a helper method that called another object and then added.
 
 ## One record of what is unsaved
 

@@ -62,7 +62,7 @@ final class Drafter {
     private void doubt(Frame frame, Object body, long fields, boolean exact) {
         Cell cell = frame.cell;
         Overlap overlap = frame.overlap();
-        long handled = frame.everHandled();
+        long handled = frame.handled;
         // The holder may take the call's change back, as when it empties a queue. Without a race it can do so only
         // in a concurrent part, or after the call has tried to save and has left its private lock.
         long concurrent = site.app.fieldsWithConcurrentParts(body);

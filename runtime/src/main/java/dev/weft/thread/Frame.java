@@ -30,7 +30,7 @@ public final class Frame {
     /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
     public long glanced;
 
-    /** The fields in which its code, without the monitor, may have changed a part since it last saved or paused. */
+    /** The fields whose parts its code has stored into or passed on without the monitor. That outlasts any save. */
     public long handled;
 
     private final Ref ref;
@@ -40,8 +40,6 @@ public final class Frame {
 
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
-
-    private long handledBefore;
 
     /** The aliased fields of which the call may have used any part without the monitor, and not only {@link #aliases}. */
     public long unguarded;
@@ -58,6 +56,9 @@ public final class Frame {
 
     /** It waits for another object or thread, and has no unsaved change but those that it is {@link #unsure} of. */
     boolean paused;
+
+    /** It has done the same before a call of the JDK's that may block, and has not been seen to come back. */
+    boolean blocking;
 
     private boolean doubted;
 
@@ -200,11 +201,6 @@ public final class Frame {
         }
     }
 
-    /** Code that the call has passed a part to may change it at any later time. */
-    long everHandled() {
-        return handled | handledBefore;
-    }
-
     Overlap overlap() {
         if (overlap == null) {
             overlap = new Overlap();
@@ -269,14 +265,10 @@ public final class Frame {
         written = 0;
         reached = 0;
         filled = 0;
-        handledBefore |= handled;
-        handled = 0;
     }
 
     /** The frame pauses with its changes unsaved. */
     void leaveSave() {
         overlap().setUnsure(cell, marked(), used());
-        handledBefore |= handled;
-        handled = 0;
     }
 }

@@ -69,8 +69,7 @@ final class Undoing {
         try (var _ = site.loop.lock()) {
             for (Frame frame = cell.frames; frame != null; frame = frame.next) {
                 // Another thread may have taken the change back before it was saved; see Drafter.
-                long handled = isBlockedInTheJdk(frame) ? frame.handled : frame.everHandled();
-                long hidden = (concurrent & handled) | (undone & frame.unsure() & frame.everHandled());
+                long hidden = frame.handled & ((isBlockedInTheJdk(frame) ? 0 : concurrent) | (undone & frame.unsure()));
                 long erased = pending(frame) & (overwritten | hidden);
                 if (frame.strand != saver && (((frame.touched() | frame.glanced) & replaced) | erased) != 0) {
                     site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
@@ -82,7 +81,10 @@ final class Undoing {
     /** What it waits for there, such as room in a queue, has yet to happen. */
     private static boolean isBlockedInTheJdk(Frame frame) {
         Thread thread = frame.strand.thread;
-        return frame.strand.activeIn == frame.cell && thread != null && thread.getState() != Thread.State.RUNNABLE;
+        return frame.blocking
+                && frame.strand.activeIn == frame.cell
+                && thread != null
+                && thread.getState() != Thread.State.RUNNABLE;
     }
 
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
@@ -108,7 +110,7 @@ final class Undoing {
         if (frame.strand.activeIn == frame.cell) {
             return frame.aliased;
         }
-        return frame.paused ? 0 : frame.strand.awaited != null ? frame.aliased & frame.everHandled() : frame.aliased;
+        return frame.paused ? 0 : frame.strand.awaited != null ? frame.aliased & frame.handled : frame.aliased;
     }
 
     private long keptFor(Cell cell, Strand saver) {

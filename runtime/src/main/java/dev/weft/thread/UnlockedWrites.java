@@ -53,7 +53,7 @@ final class UnlockedWrites {
             if ((frame.written | frame.changed()) != 0) {
                 save(frame, 0);
             } else {
-                pausing(strand);
+                pause(frame);
             }
         }
         if (frame != null) {
@@ -61,13 +61,22 @@ final class UnlockedWrites {
         }
     }
 
-    /**
-     * The thread is about to block. While there is no holder, the save is left to the next one, unless the frame has
-     * assigned a field: no undoing would put that back.
-     */
+    /** The thread is about to make a call of the JDK's that may block. */
     void pausing(Strand strand) {
         Frame frame = strand.frame;
-        if (frame == null || frame.touched() == 0 || frame.cell.holder == strand || strand.death != null) {
+        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
+            pause(frame);
+            frame.blocking = true;
+        }
+    }
+
+    /**
+     * While there is no holder, the save is left to the next one, unless the frame has
+     * assigned a field: no undoing would put that back.
+     */
+    private void pause(Frame frame) {
+        Strand strand = frame.strand;
+        if (strand.death != null) {
             return;
         }
         Cell cell = frame.cell;
@@ -121,7 +130,7 @@ final class UnlockedWrites {
         if (frame == null) {
             return;
         }
-        frame.handled = frame.everHandled();
+        frame.blocking = false;
         if (strand.death == null && maySave(frame) && !isExact(frame) && frame.unreleased() != 0) {
             changedEarlier(frame, frame.marked() & site.app.concurrentFields(frame.body()));
             entered(frame);

@@ -105,7 +105,12 @@ class RacingWritesTest {
         }
 
         void addAndStop(String gate) {
-            Objects.requireNonNull(lanes.get("a")).add("free");
+            addAfterACall(Objects.requireNonNull(lanes.get("a")), gate);
+        }
+
+        private static void addAfterACall(Queue<String> lane, String gate) {
+            Box.fresh().count();
+            lane.add("free");
             Gates.stopAt(gate);
         }
 

@@ -245,7 +245,7 @@ public final class Hooks {
         Frame frame = frameIn(Identity.of(target));
         if (frame != null) {
             reached(frame, mask);
-            if (mask != -1 && (frame.unguarded & mask) != mask) {
+            if ((frame.unguarded & mask) != mask) {
                 frame.unguarded |= mask;
             }
         }

@@ -1,5 +1,7 @@
 package dev.weft.thread;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
@@ -78,13 +80,15 @@ final class Undoing {
         }
     }
 
-    /** What it waits for there, such as room in a queue, has yet to happen. */
+    /** What it waits for there, such as room in a queue, has yet to happen. But a queue takes a lock after its change. */
     private static boolean isBlockedInTheJdk(Frame frame) {
         Thread thread = frame.strand.thread;
-        return frame.blocking
-                && frame.strand.activeIn == frame.cell
-                && thread != null
-                && thread.getState() != Thread.State.RUNNABLE;
+        if (!frame.blocking || frame.strand.activeIn != frame.cell || thread == null) {
+            return false;
+        }
+        Object blocker = LockSupport.getBlocker(thread);
+        return thread.getState() != Thread.State.RUNNABLE
+                && (blocker == null || blocker.getClass().getEnclosingClass() != ReentrantLock.class);
     }
 
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */

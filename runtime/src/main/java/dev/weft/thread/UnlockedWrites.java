@@ -28,6 +28,11 @@ final class UnlockedWrites {
 
     /** The frame begins, or goes on after a pause. Beside unreleased writes, it notes the state. */
     void entered(Frame frame) {
+        note(frame, false);
+    }
+
+    /** What has blocked may itself have changed a concurrent part, as a queue's take does. */
+    private void note(Frame frame, boolean hasBlocked) {
         Cell cell = frame.cell;
         if (cell.holder == null || cell.holder == frame.strand || !maySave(frame) || frame.unreleased() == 0) {
             return;
@@ -36,6 +41,9 @@ final class UnlockedWrites {
         frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
         try {
             Snapshots.frozen(frame.strand, cell, () -> {
+                if (hasBlocked && frame.marked() != 0) {
+                    changedEarlier(frame, frame.marked() & site.app.fieldsWithConcurrentParts(frame.body()));
+                }
                 overlap.note(cell, ifPossible(() -> site.app.note(frame.body(), Objects.requireNonNull(cell.state()))));
                 return overlap;
             });
@@ -70,10 +78,7 @@ final class UnlockedWrites {
         }
     }
 
-    /**
-     * While there is no holder, the save is left to the next one, unless the frame has
-     * assigned a field: no undoing would put that back.
-     */
+    /** Leaves the save to the next holder if there is none, but not an assignment, which no undoing puts back. */
     private void pause(Frame frame) {
         Strand strand = frame.strand;
         if (strand.death != null) {
@@ -124,16 +129,15 @@ final class UnlockedWrites {
         }
     }
 
-    /** Follows {@link #pausing}. What blocked may itself have changed a concurrent field, as a queue's take does. */
+    /** Follows {@link #pausing}. */
     void woke(Strand strand) {
         Frame frame = strand.frame;
         if (frame == null) {
             return;
         }
         frame.blocking = false;
-        if (strand.death == null && maySave(frame) && !isExact(frame) && frame.unreleased() != 0) {
-            changedEarlier(frame, frame.marked() & site.app.concurrentFields(frame.body()));
-            entered(frame);
+        if (strand.death == null && !isExact(frame)) {
+            note(frame, true);
         }
     }
 

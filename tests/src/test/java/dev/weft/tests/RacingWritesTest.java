@@ -1,6 +1,7 @@
 package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -11,6 +12,7 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,8 +23,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -89,7 +93,8 @@ class RacingWritesTest {
         private final Map<String, Queue<String>> groups = new ConcurrentHashMap<>();
         private final Queue<String> inbox = new ConcurrentLinkedQueue<>();
         final Map<String, Order> orders = new TreeMap<>(Map.of("old", new Order()));
-        private final Map<String, Queue<String>> lanes = new TreeMap<>(Map.of("a", new ConcurrentLinkedQueue<>()));
+        private final Map<String, BlockingQueue<String>> lanes =
+                new TreeMap<>(Map.of("a", new LinkedBlockingQueue<>()));
         private final Queue<String> guarded = new ArrayDeque<>();
         private int serial;
         private Object spoiler;
@@ -117,6 +122,10 @@ class RacingWritesTest {
         synchronized void takeAndSpoil() {
             Objects.requireNonNull(lanes.get("a")).remove();
             spoiler = new ThreadLocal<>();
+        }
+
+        void putInALane() throws InterruptedException {
+            Objects.requireNonNull(lanes.get("a")).put("free");
         }
 
         void addUnderALock(String gate) {
@@ -166,6 +175,10 @@ class RacingWritesTest {
         synchronized void countAndSpoil() {
             serial = 2;
             spoiler = new ThreadLocal<>();
+        }
+
+        synchronized String lanes() {
+            return lanes.toString();
         }
 
         synchronized int serial() {
@@ -298,6 +311,16 @@ class RacingWritesTest {
         assertThatThrownBy(desk()::takeAndSpoil).isInstanceOf(RefusedError.class);
         desk().open(gate);
         assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+    }
+
+    @Test
+    void whatABlockingCallPutsDeepInAFieldOutlivesTheNode() throws Exception {
+        Box pause = Box.fresh();
+        hold(desk(), pause);
+        desk().putInALane();
+        Faults.kill(Weft.get(Box.class, "{" + gate + "}").node());
+        pause.add(1);
+        assertThat(retrying(desk()::lanes)).isEqualTo("{a=[free]}");
     }
 
     /** It is merged if the holder happens to stand still, and the call fails if not. */

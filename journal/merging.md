@@ -37,6 +37,8 @@ passes over the saved state. A release pays only for keeping the list of objects
 - *That a blocking call has made its change before it blocks.* `offer` with a timeout adds after the frame's save, and the
   holder can take the element before the frame runs again. `BusyTakersTest` lost one write that way, in one of three runs on
   two cores. So did a helper method that called another object and then added.
+- *That an atomic is one more place where the later value can stand.* A push onto a stack in an `AtomicReference` saved the
+  holder's emptying of it, and an outside check lost 411 acknowledged pushes in 25 s. Such an update waits for the release.
 
 ## One record of what is unsaved
 

@@ -57,7 +57,7 @@ public final class Frame {
     /** It waits for another object or thread, and has no unsaved change but those that it is {@link #unsure} of. */
     boolean paused;
 
-    /** It has done the same before a call of the JDK's that may block, and has not been seen to come back. */
+    /** It has paused for a call of the JDK's that may block, and has not been seen to come back. */
     boolean blocking;
 
     private boolean doubted;

@@ -176,7 +176,10 @@ final class PartialSave {
                 continue;
             }
             Shape merged = saved == null ? null : merge.of(value, kind, saved, earlier, now, writes);
-            if (saved == null || merged == null) {
+            // An atomic's plain store is among the writes. Any other change has read its value.
+            if (saved == null
+                    || merged == null
+                    || (writes == null && isAtomic(value) && !merge.isSame(saved, earlier))) {
                 return false;
             }
             overwrote |= merge.overwrites(value, kind, saved, earlier, now);
@@ -184,6 +187,10 @@ final class PartialSave {
             shapes.put(value, merged);
         }
         return !(overwrote && interleaved) && before.shapes.keySet().containsAll(shapes.keySet());
+    }
+
+    private static boolean isAtomic(Object value) {
+        return value.getClass().getPackageName().equals("java.util.concurrent.atomic");
     }
 
     private void readSaved(byte[] base, List<Object> live) {

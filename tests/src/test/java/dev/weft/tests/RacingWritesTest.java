@@ -14,6 +14,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +98,7 @@ class RacingWritesTest {
         private final Map<String, BlockingQueue<String>> lanes =
                 new TreeMap<>(Map.of("a", new LinkedBlockingQueue<>()));
         private final Queue<String> guarded = new ArrayDeque<>();
+        private final AtomicReference<String> stack = new AtomicReference<>("saved");
         private int serial;
         private Object spoiler;
 
@@ -122,6 +125,21 @@ class RacingWritesTest {
         synchronized void takeAndSpoil() {
             Objects.requireNonNull(lanes.get("a")).remove();
             spoiler = new ThreadLocal<>();
+        }
+
+        void push(String item, String gate) {
+            stack.updateAndGet(below -> below + item);
+            Gates.open(gate + " reached");
+        }
+
+        synchronized void popAll(Box pause) throws InterruptedException {
+            stack.set("");
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        synchronized String stack() {
+            return stack.get();
         }
 
         void putInALane() throws InterruptedException {
@@ -315,12 +333,29 @@ class RacingWritesTest {
 
     @Test
     void whatABlockingCallPutsDeepInAFieldOutlivesTheNode() throws Exception {
-        Box pause = Box.fresh();
+        Box pause = Weft.get(Box.class, "{" + gate + "}");
         hold(desk(), pause);
         desk().putInALane();
-        Faults.kill(Weft.get(Box.class, "{" + gate + "}").node());
-        pause.add(1);
+        Faults.kill(pause.node());
         assertThat(retrying(desk()::lanes)).isEqualTo("{a=[free]}");
+    }
+
+    @Test
+    void anAtomicsUpdateWaitsForTheHolderWhoseValueItBuildsOn() throws Exception {
+        Box pause = Box.fresh();
+        LogicalThread<?> holder = start(() -> desk().popAll(pause));
+        pause.awaitCount(1);
+        long start = System.nanoTime();
+        LogicalThread<?> writer = start(() -> desk().push("free", gate));
+        desk().await(gate);
+        Thread.sleep(100);
+        undo(holder, pause);
+        boolean inTime = System.nanoTime() - start < Duration.ofSeconds(1).toNanos();
+        Throwable failure = catchThrowable(writer::join);
+        assertThat(failure != null || !inTime)
+                .as("it has failed, or had waited for 1 s")
+                .isTrue();
+        assertThat(desk().stack()).isIn(inTime ? List.of("saved") : List.of("saved", "free"));
     }
 
     /** It is merged if the holder happens to stand still, and the call fails if not. */

@@ -109,6 +109,13 @@ Three gaps remain. Each needs a second fault in the chain, and controllers that 
 A caller could close the first by doubting all its callees whenever it thaws. But then one stall of a whole machine would have
 thousands of threads fail unless their doubts were withdrawn within a second or two, so it was not built.
 
+## A callback that passed for a reply
+
+A call that is due is spared if its reply has come and its thread only waits for its turn. In seed 78517 of 100,000 at 5494a6d, the
+head had come back to the origin in a callback, and was woken 19 µs before the deadline's tick. That passed for a reply, so the
+call lost its deadline and had no error after 5 s. **This is not fixed.** With `Deadlines.onlyAwaitsItsTurn` also asking that the
+call itself has its reply, all 100,000 seeds passed.
+
 ## An interrupter that has seen an unsaved write
 
 It waits for that write's fate before it sends, for up to 4 s if the write's node is failing. Three ways round were

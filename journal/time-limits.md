@@ -113,8 +113,8 @@ thousands of threads fail unless their doubts were withdrawn within a second or 
 
 A call that is due is spared if its reply has come and its thread only waits for its turn. In seed 78517 of 100,000 at 5494a6d, the
 head had come back to the origin in a callback, and was woken 19 µs before the deadline's tick. That passed for a reply, so the
-call lost its deadline and had no error after 5 s. **This is not fixed.** With `Deadlines.onlyAwaitsItsTurn` also asking that the
-call itself has its reply, all 100,000 seeds passed.
+call lost its deadline and had no error after 5 s. The check now also asks that the call itself has its reply, and with
+that all 100,000 seeds passed.
 
 ## An interrupter that has seen an unsaved write
 

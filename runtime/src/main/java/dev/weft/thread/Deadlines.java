@@ -144,7 +144,9 @@ final class Deadlines {
     private boolean onlyAwaitsItsTurn(Strand strand, Route route) {
         boolean answered =
                 strand.head && strand.route == route && strand.incoming == null && route.owner != 0 && !route.isHere();
-        return answered && Vouchers.isQueued(strand) && !strand.deps.any(site.ledger.unsaved);
+        Strand.Outcall call = strand.outcall;
+        boolean inCallback = call != null && call.reply == null && call.target == route.owner;
+        return answered && !inCallback && Vouchers.isQueued(strand) && !strand.deps.any(site.ledger.unsaved);
     }
 
     private boolean isSlowedByOverload(Route route) {

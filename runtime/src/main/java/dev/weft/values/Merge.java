@@ -5,6 +5,7 @@ import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -193,6 +194,10 @@ final class Merge {
         List<@Nullable Object> rest = value instanceof Map || value instanceof Set
                 ? keyed(old, earlier, later, value instanceof Map ? 2 : 1, value instanceof IdentityHashMap)
                 : row(old, earlier, later, value instanceof List);
+        if (rest == null && value instanceof Deque) {
+            List<@Nullable Object> backwards = shifted(old.reversed(), earlier.reversed(), later.reversed());
+            rest = backwards == null ? null : backwards.reversed(); // elements were added at the front
+        }
         if (rest == null) {
             return null;
         }

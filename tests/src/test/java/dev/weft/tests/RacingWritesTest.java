@@ -17,6 +17,7 @@ import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +37,9 @@ import org.junit.jupiter.api.Test;
 /** A call without the monitor runs at the very time that a holder does, or while the state cannot be saved. */
 @OnCluster
 class RacingWritesTest {
+    /** For a thread to reach the place where it blocks. */
+    private static final Duration SETTLE = Duration.ofSeconds(1);
+
     /** Threads meet here without blocking, so that the runtime sees no pause. */
     private static final class Gates {
         private static final Set<String> OPEN = ConcurrentHashMap.newKeySet();
@@ -99,6 +104,7 @@ class RacingWritesTest {
                 new TreeMap<>(Map.of("a", new LinkedBlockingQueue<>()));
         private final Queue<String> guarded = new ArrayDeque<>();
         private final AtomicReference<String> stack = new AtomicReference<>("saved");
+        private final Deque<String> deque = new ConcurrentLinkedDeque<>(List.of("top", "bottom"));
         private int serial;
         private Object spoiler;
 
@@ -134,8 +140,17 @@ class RacingWritesTest {
 
         synchronized void popAll(Box pause) throws InterruptedException {
             stack.set("");
+            deque.pop();
             pause.awaitCount(pause.add(1) + 1);
             spoiler = new ThreadLocal<>();
+        }
+
+        void pushOnTheDeque() {
+            deque.push("free");
+        }
+
+        synchronized String deque() {
+            return deque.toString();
         }
 
         synchronized String stack() {
@@ -356,6 +371,17 @@ class RacingWritesTest {
                 .as("it has failed, or had waited for 1 s")
                 .isTrue();
         assertThat(desk().stack()).isIn(inTime ? List.of("saved") : List.of("saved", "free"));
+    }
+
+    @Test
+    void aPushOnADequeIsMergedWithoutTheHoldersPop() throws Exception {
+        Box pause = Weft.get(Box.class, "{" + gate + "}");
+        LogicalThread<?> holder = start(() -> desk().popAll(pause));
+        pause.awaitCount(1);
+        Thread.sleep(SETTLE);
+        desk().pushOnTheDeque();
+        undo(holder, pause);
+        assertThat(desk().deque()).isEqualTo("[free, top, bottom]");
     }
 
     /** It is merged if the holder happens to stand still, and the call fails if not. */

@@ -16,7 +16,7 @@ Single runs on a 32-vCPU AMD EPYC guest that other work shared.
 | Rehearse timed waits too, before a member serves | kept: they were among the stalls under the loop lock |
 | Load the packages of shared classes before serving | kept. The first calls used to weave them, with a dozen carriers stuck behind each |
 | Appoint no new carrier for one that only waits for the loop lock | kept. Each new one waited for the same holder |
-| Lower the priority of the collector's threads | kept for local clusters with under a core for each process. On two cores a cycle took two thirds of a process's share, and nearly every late interrupt met one |
+| Lower the priority of the collector's threads | kept for local clusters with under two cores for each process. On two cores a cycle took two thirds of a process's share, and nearly every late interrupt met one |
 
 ## A cold client
 
@@ -25,14 +25,16 @@ guess was cold nodes. A probe of each loop showed nodes' turns of at most 100 ms
 compilers took 45% of the cores, which left each process about one. A client's leader shared that with 14 workers of the JDK's
 scheduler, and ran for a tenth of the time.
 
-Each figure is the slowest of about 1,000 interrupts in one run, with load for 7 to 15 s. Some runs were instrumented. Each row adds to the one above.
+Each figure is the slowest of 300 to 2,700 interrupts in one run, with load for 4 to 15 s. Many runs were instrumented. Each row
+adds to the one above.
 
 | change | slowest interrupt, ms |
 | --- | --- |
 | none | 375, 491, 529, 579 |
 | Threads that wait to start another stand in a queue, and do not poll. Waiters for the loop lock look for themselves every 2 ms | 195 to 337 in 7 runs |
 | The application's threads are woken after the batch. Half the leader's pre-emptions had been by a thread that it had just woken | 204, 251 |
-| The JDK's scheduler follows the cores that the process gets | 81 to 222 in 11 runs, median 155 |
+| The JDK's scheduler follows the cores that the process gets | 81 to 222 in 11 runs, median 155; 307 in a longer run |
+| With a core for each process, the optimising compiler and the collector rank low from the start | 74 to 142 in 4 runs like those above; 108 to 205 in 12 more, median 149, which had faults or probes too |
 
 | not kept | why |
 | --- | --- |
@@ -40,9 +42,13 @@ Each figure is the slowest of about 1,000 interrupts in one run, with load for 7
 | A higher priority for the carriers | no better (136, 146 with two workers), and needs root |
 | Only the loop's thread looks for the lock | no gain (206, 264) |
 
+The aim was 100 ms, and was missed. What is left has no single cause: the cores are full for the first 8 s, and the kernel
+keeps a loop off them for 50 to 100 ms of a turn that needs 20. An interrupt meets up to four turns.
+
 ## What went wrong
 
 - The lower priority was first the default. Where processes share one scheduling group, as under systemd, it made the
   collector's pauses four times as long, since the same threads work in them.
+- The first trial of a higher priority raised only the first carrier. A cold process replaces its leader often, so it measured nothing.
 - JDK 25.0.3 runs a cache's classes even after their jar has changed. So `bin/launch` names the cache's folder for a checksum
   of all that went into it.

@@ -144,6 +144,10 @@ The simulation's plans pass through such objects and interrupt from them. That t
 the rule turned off, 6,000 seeds had no late interrupt. The only late one came with the rule on, from an interrupter that had
 itself just made its object while one of two copies was paused. That write is its own, so plans make the object first.
 
+With this rule and the changes for [cold clients](cold-start.md#a-cold-client), the 30-minute run at 5494a6d had no late
+interrupt in 479,653, and the slowest took 137 ms. It finished about 1,300 plans a second, against 1,550 at 5fad51f. The cause
+of that difference was not sought.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

@@ -145,8 +145,8 @@ the rule turned off, 6,000 seeds had no late interrupt. The only late one came w
 itself just made its object while one of two copies was paused. That write is its own, so plans make the object first.
 
 With this rule and the changes for [cold clients](cold-start.md#a-cold-client), the 30-minute run at 5494a6d had no late
-interrupt in 479,653, and the slowest took 137 ms. It finished about 1,300 plans a second, against 1,550 at 5fad51f. The cause
-of that difference was not sought.
+interrupt in 479,653, and the slowest took 137 ms. About 1,300 plans a second returned. The run at 5fad51f was put at 1,550, but
+its output is gone and may have counted failed plans too, so whether the rate fell is not known.
 
 ## A complaint from the past
 

@@ -39,6 +39,11 @@ passes over the saved state. A release pays only for keeping the list of objects
   two cores. So did a helper method that called another object and then added.
 - *That an atomic is one more place where the later value can stand.* A push onto a stack in an `AtomicReference` saved the
   holder's emptying of it, and an outside check lost 411 acknowledged pushes in 25 s. Such an update waits for the release.
+  If the holder stays for over a second, the loss remains.
+- *That queues grow only at the end.* A push on a deque passed for a reordering, so after a second it saved the holder's pop.
+  A deque is lined up from its other end too.
+- *That a blocking call can change only a field's own queue.* A `put` into a queue in a plain map came between the frame's
+  save and its next note, and was never saved.
 
 ## One record of what is unsaved
 

@@ -1,10 +1,14 @@
 package dev.weft.net;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.wire.Out;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -23,10 +27,15 @@ import org.jspecify.annotations.Nullable;
  * dialler:  proof, frames...
  *
  * greeting = "WEFT", wire version (4 bytes), cluster id (16), nonce (16)
- * proof    = HMAC-SHA256(secret, who proves, dialler's greeting, listener's greeting)
+ * proof    = HMAC-SHA256(secret, who proves, dialler's greeting, listener's greeting, sockets)
+ * sockets  = the dialler's address and port, then the listener's; empty inside TLS
  * </pre>
  *
- * Every part has a fixed size, so a stranger cannot make this end keep more than one read. A listener that refuses a
+ * Without TLS the frames are not protected, so a proof holds only for one connection: whoever takes a dead member's port
+ * cannot pass the handshake on to a live member and then speak for the dialler. Inside TLS the sockets are left out,
+ * since a network may translate them.
+ *
+ * <p>Every part has a fixed size, so a stranger cannot make this end keep more than one read. A listener that refuses a
  * greeting still sends its own, so that the dialler can name the difference.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the channel
@@ -61,10 +70,13 @@ final class Handshake extends ByteToMessageDecoder {
     private final NettyConnection connection;
     private final byte[] ours = new byte[GREETING_BYTES];
     private final byte[] theirs = new byte[GREETING_BYTES];
+    private final byte[] sockets;
     private boolean greeted;
     private boolean refused;
 
-    Handshake(Keys keys, boolean dialler, NettyConnection connection) {
+    /** {@code plain} is the channel, unless TLS protects it. */
+    Handshake(Keys keys, boolean dialler, NettyConnection connection, @Nullable Channel plain) {
+        this.sockets = plain == null ? new byte[0] : sockets(plain, dialler);
         this.keys = keys;
         this.dialler = dialler;
         this.connection = connection;
@@ -132,7 +144,8 @@ final class Handshake extends ByteToMessageDecoder {
         byte[] proof = new byte[PROOF_BYTES];
         in.readBytes(proof);
         if (!MessageDigest.isEqual(proof, proof(!dialler))) {
-            refuse("the other end has a different secret; give both the same cluster folder");
+            refuse("the other end has a different secret, or a proxy on loopback stands between; give both the same"
+                    + " cluster folder, and connect them directly");
             return;
         }
         if (dialler) {
@@ -145,7 +158,19 @@ final class Handshake extends ByteToMessageDecoder {
     private byte[] proof(boolean ofDialler) {
         keys.mac.update((byte) (ofDialler ? 1 : 0));
         keys.mac.update(dialler ? ours : theirs);
-        return keys.mac.doFinal(dialler ? theirs : ours);
+        keys.mac.update(dialler ? theirs : ours);
+        return keys.mac.doFinal(sockets);
+    }
+
+    private static byte[] sockets(Channel channel, boolean dialler) {
+        List<SocketAddress> ends = List.of(channel.localAddress(), channel.remoteAddress());
+        Out out = new Out();
+        for (SocketAddress end : dialler ? ends : ends.reversed()) {
+            InetSocketAddress socket = (InetSocketAddress) end;
+            byte[] host = socket.getAddress().getAddress();
+            out.raw(host, 0, host.length).i32(socket.getPort());
+        }
+        return out.toBytes();
     }
 
     private void refuse(String reason) {

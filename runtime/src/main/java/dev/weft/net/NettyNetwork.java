@@ -196,10 +196,11 @@ public final class NettyNetwork implements Network {
             connection.broke(REFUSED);
             return;
         }
-        if (!isLoopback(channel.localAddress()) || !isLoopback(channel.remoteAddress())) {
+        boolean plain = isLoopback(channel.localAddress()) && isLoopback(channel.remoteAddress());
+        if (!plain) {
             channel.pipeline().addLast(tls().newHandler(channel, dialler));
         }
-        channel.pipeline().addLast(new Handshake(keys, dialler, connection), connection);
+        channel.pipeline().addLast(new Handshake(keys, dialler, connection, plain ? channel : null), connection);
     }
 
     private Tls tls() {

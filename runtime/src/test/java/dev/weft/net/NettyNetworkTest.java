@@ -94,6 +94,24 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aHandshakeThatIsPassedOnToAnotherPortFails() throws Exception {
+        Address server = echoServer("127.0.0.1");
+        try (ServerSocket between = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            Client client = new Client(CLUSTER, new Address("127.0.0.1", between.getLocalPort()));
+            try (Socket dialler = between.accept();
+                    Socket listener = new Socket(server.host(), server.port())) {
+                listener.getOutputStream().write(dialler.getInputStream().readNBytes(40));
+                dialler.getOutputStream().write(listener.getInputStream().readNBytes(72));
+                assertThat(dialler.getInputStream().read())
+                        .as("the dialler's proof")
+                        .isEqualTo(-1);
+            }
+            assertThat(client.closed.get()).startsWith(Network.MISMATCH).contains("proxy");
+        }
+        assertThat(accepted).hasValue(0);
+    }
+
+    @Test
     void aClosedProcessRefuses() throws Exception {
         Address server = echoServer("127.0.0.1");
         Client client = new Client(CLUSTER, server);

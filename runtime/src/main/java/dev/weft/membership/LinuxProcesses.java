@@ -15,8 +15,20 @@ import org.slf4j.LoggerFactory;
 /** The process table in {@code /proc}. Where that cannot be trusted nothing is provable, and a crash costs a lease. */
 public final class LinuxProcesses implements Processes {
     private static final Logger log = LoggerFactory.getLogger(LinuxProcesses.class);
-    private static final Path OWN = Path.of("/proc/self");
+    private static final Path PROC = Path.of("/proc");
+    private static final Path OWN = PROC.resolve("self");
     private static final ProcessId SELF = identify();
+
+    private final Path table;
+    private final NullSignal signal = new NullSignal();
+
+    public LinuxProcesses() {
+        this(PROC);
+    }
+
+    LinuxProcesses(Path table) {
+        this.table = table;
+    }
 
     public static ProcessId self() {
         return SELF;
@@ -28,11 +40,12 @@ public final class LinuxProcesses implements Processes {
             return false;
         }
         try {
-            Stat stat = Stat.of(process.pid());
+            Stat stat = Stat.of(table, process.pid());
             // The first thread can be a zombie while others still run.
             return stat.started != process.started() || (stat.zombie && stat.threads <= 1);
         } catch (NoSuchFileException e) {
-            return true;
+            // With hidepid, the table also leaves out live processes of this user, such as those of another group.
+            return signal.findsNoProcess(process.pid());
         } catch (IOException e) {
             return false;
         }
@@ -71,7 +84,11 @@ public final class LinuxProcesses implements Processes {
     /** Fields 3, 20 and 22 of {@code /proc/PID/stat}. */
     record Stat(boolean zombie, long threads, long started) {
         static Stat of(long pid) throws IOException {
-            String line = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+            return of(PROC, pid);
+        }
+
+        static Stat of(Path table, long pid) throws IOException {
+            String line = Files.readString(table.resolve(pid + "/stat"), StandardCharsets.ISO_8859_1);
             // Field 2 is the command's name, in parentheses, and may contain anything.
             String[] fields = line.substring(line.lastIndexOf(')') + 1).strip().split(" ", -1);
             if (fields.length < 20) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class LinuxProcessesTest {
@@ -32,6 +33,18 @@ class LinuxProcessesTest {
         assertThat(processes.isGone(new ProcessId("another host", id.pid(), id.started())))
                 .isFalse();
         assertThat(processes.isGone(new ProcessId("", id.pid(), id.started()))).isFalse();
+    }
+
+    @Test
+    void aProcessThatTheTableHidesIsGoneOnlyOnceItHasEnded(@TempDir Path emptyTable) throws Exception {
+        Processes hiding = new LinuxProcesses(emptyTable);
+        Process child = new ProcessBuilder("sleep", "60").start();
+        ProcessId id = identify(child.pid());
+        boolean goneWhileRunning = hiding.isGone(id);
+        child.destroyForcibly().waitFor();
+
+        assertThat(goneWhileRunning).isFalse();
+        assertThat(hiding.isGone(id)).isTrue();
     }
 
     @Test

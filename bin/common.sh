@@ -5,14 +5,15 @@ die() {
   exit 1
 }
 
-# JDKs before 25.0.3 can leave a virtual thread parked for ever (JDK-8369227).
+# JDKs before 25.0.3 can leave a virtual thread parked for ever (JDK-8369227). Weft relies on internals of JDK 25,
+# which a later feature release may change.
 is_suitable_jdk() {
   local line feature interim update
   [[ -x $1/bin/java && -r $1/release ]] || return 1
   while read -r line; do
     [[ $line == JAVA_VERSION=* ]] || continue
     IFS=. read -r feature interim update _ <<<"${line//[^0-9.]/}"
-    ((feature > 25 || (feature == 25 && (interim > 0 || update >= 3))))
+    ((feature == 25 && (interim > 0 || update >= 3)))
     return
   done <"$1/release"
   return 1
@@ -28,7 +29,7 @@ find_jdk() {
       return
     fi
   done
-  die "found no JDK 25.0.3 or later in JAVA_HOME, on the PATH or under /usr/lib/jvm; install one and set JAVA_HOME to it"
+  die "found no JDK 25 (25.0.3 or a later update) in JAVA_HOME, on the PATH or under /usr/lib/jvm; install one and set JAVA_HOME to it"
 }
 
 require_maven() {

@@ -49,9 +49,17 @@ final class Training {
         }
     }
 
-    /** Method profiles are left out: they would be this run's, and can crash a JVM with other compiler options. */
+    /**
+     * Method profiles are left out: they would be this run's, and can crash a JVM with other compiler options. So is
+     * machine code, which would be this CPU's.
+     */
     private static List<String> recording(Path cache) {
-        return List.of("-XX:AOTCacheOutput=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining");
+        return List.of(
+                "-XX:AOTCacheOutput=" + cache,
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-AOTRecordTraining",
+                "-XX:-AOTAdapterCaching",
+                "-XX:-AOTStubCaching");
     }
 
     private static void perform(LocalCluster cluster) throws IOException, InterruptedException {

@@ -21,6 +21,10 @@ public final class VirtualThreads {
                     "Weft needs JDK " + OLDEST_JDK + " or later, and this is " + Runtime.version()
                             + ", which can leave virtual threads parked for ever; set JAVA_HOME to a newer JDK");
         }
+        if (Runtime.version().feature() != OLDEST_JDK.feature()) {
+            throw new IllegalStateException("Weft relies on internals of JDK " + OLDEST_JDK.feature() + ", and this is "
+                    + Runtime.version() + "; set JAVA_HOME to a JDK " + OLDEST_JDK.feature());
+        }
         for (String internal : List.of("java.lang", "jdk.internal.vm")) {
             if (!Thread.class.getModule().isOpen(internal, VirtualThreads.class.getModule())) {
                 throw new IllegalStateException(

@@ -104,8 +104,9 @@ class CommandLineTest {
     void theLauncherRefusesAJdkThatCanLeaveThreadsParked() throws Exception {
         Path script = TestCluster.APP.resolve("../../../bin/common.sh").normalize();
         Files.createSymbolicLink(Files.createDirectory(folder.resolve("bin")).resolve("java"), Path.of("/bin/true"));
-        for (Map.Entry<String, Integer> jdk :
-                Map.of("21.0.9", 1, "25", 1, "25.0.2", 1, "25.0.3", 0, "26", 0).entrySet()) {
+        for (Map.Entry<String, Integer> jdk : Map.of(
+                        "21.0.9", 1, "25", 1, "25.0.2", 1, "25.0.3", 0, "25.0.11", 0, "26", 1)
+                .entrySet()) {
             Files.writeString(folder.resolve("release"), "JAVA_VERSION=\"" + jdk.getKey() + "\"\n");
             Command test = Command.start(new ProcessBuilder(
                     "bash", "-c", "source \"$0\"; is_suitable_jdk \"$1\"", script.toString(), folder.toString()));

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.UnknownHostException;
+import java.util.Optional;
 
 /** Checks and defaults for the address on which a process listens. */
 final class Hosts {
@@ -16,18 +17,24 @@ final class Hosts {
     private Hosts() {}
 
     static InetAddress resolve(String host) {
+        return find(host)
+                .orElseThrow(() ->
+                        new UserError("cannot find the host \"" + host + "\"; check its name, or give its address"));
+    }
+
+    /** Empty if the name does not resolve now, as a stopped container's does not. */
+    static Optional<InetAddress> find(String host) {
         try {
-            return InetAddress.getByName(host);
+            return Optional.of(InetAddress.getByName(host));
         } catch (UnknownHostException e) {
-            throw new UserError("cannot find the host \"" + host + "\"; check its name, or give its address", e);
+            return Optional.empty();
         }
     }
 
     /** Refuses an address that this process cannot listen on, or that the cluster's other machines cannot call. */
     static void requireUsable(Address address, ClusterConfig config) {
         InetAddress host = resolve(address.host());
-        if (host.isAnyLocalAddress()
-                || (host.isLoopbackAddress() && !controllerHost(config).isLoopbackAddress())) {
+        if (host.isAnyLocalAddress() || (host.isLoopbackAddress() && !isOnLoopback(config))) {
             throw new UserError("other machines cannot reach " + address.host()
                     + "; give an address of this machine that they can, such as " + facing(config));
         }
@@ -44,7 +51,7 @@ final class Hosts {
         try {
             return Routes.facing(config).getHostAddress();
         } catch (IOException e) {
-            throw new UserError("this machine has no route to the controllers " + config.controllers(), e);
+            throw new UserError(e.getMessage() + "; check their names and the network", e);
         }
     }
 
@@ -52,8 +59,8 @@ final class Hosts {
         return Routes.machine(resolve(host));
     }
 
-    private static InetAddress controllerHost(ClusterConfig config) {
-        return resolve(config.controllers().getFirst().host());
+    private static boolean isOnLoopback(ClusterConfig config) {
+        return resolve(facing(config)).isLoopbackAddress();
     }
 
     private static boolean canBind(InetAddress host, int port) {

@@ -50,8 +50,9 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts whatever is not running, and returns when the cluster is ready. If it fails, it stops what it started. */
     public static LocalCluster up(Path dir, ClusterSpec spec, Lifetime lifetime, Consumer<String> progress)
             throws InterruptedException {
-        // Refuses a missing or broken jar before anything is written.
+        // Refuses a missing or broken jar, or more nodes than fit, before anything is written.
         UserError.ifRefused(() -> AppCode.load(spec.app()));
+        Server.heapOption(spec.nodes());
         StartCache.makeIfMissing(progress);
         return upWithoutPreparing(dir, spec, lifetime, progress);
     }

@@ -12,7 +12,9 @@ public final class Server {
     private static final String STARTED = " is listening on ";
 
     private static final double HEAP_SHARE = 0.6;
-    private static final long LEAST_HEAP_BYTES = 256L << 20;
+
+    /** With less, a node would run out of memory as soon as it served. */
+    private static final long LEAST_HEAP_BYTES = 64L << 20;
 
     /** A larger heap would need wider references. */
     private static final long MOST_HEAP_BYTES = 30L << 30;
@@ -33,13 +35,23 @@ public final class Server {
 
     /**
      * Gives each of a machine's nodes its share of the memory; by default each JVM would grow into a quarter of it. A
-     * percentage, unlike {@code -Xmx}, yields to an {@code -Xmx} of the user's.
+     * percentage, unlike {@code -Xmx}, yields to an {@code -Xmx} of the user's. Refuses more nodes than fit.
      */
     public static String heapOption(int nodes) {
-        long memory =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        double heap = Math.clamp(memory * HEAP_SHARE / nodes, LEAST_HEAP_BYTES, MOST_HEAP_BYTES);
-        return "-XX:MaxRAMPercentage=" + Math.min(100, 100 * heap / memory);
+        return heapOption(
+                nodes,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    }
+
+    static String heapOption(int nodes, long memory) {
+        double heaps = memory * HEAP_SHARE;
+        if (heaps / nodes < LEAST_HEAP_BYTES) {
+            throw new UserError(
+                    nodes + " nodes do not fit in this machine's " + (memory >> 20) + " MB, since their heaps"
+                            + " share 60% of it and each needs " + (LEAST_HEAP_BYTES >> 20) + " MB; run at most "
+                            + (long) (heaps / LEAST_HEAP_BYTES) + ", or add memory");
+        }
+        return "-XX:MaxRAMPercentage=" + 100 * Math.min(heaps / nodes, MOST_HEAP_BYTES) / memory;
     }
 
     /** Options for a member of a local cluster with that many nodes. */

@@ -1,0 +1,24 @@
+package dev.weft.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class ServerTest {
+    private static final long GB = 1L << 30;
+
+    @Test
+    void heapsShareSixtyPercentOfASmallMachineToo() {
+        assertThat(Server.heapOption(4, GB)).isEqualTo("-XX:MaxRAMPercentage=15.0");
+        assertThat(Server.heapOption(1, GB / 4)).isEqualTo("-XX:MaxRAMPercentage=60.0");
+        assertThat(Server.heapOption(1, 300 * GB)).isEqualTo("-XX:MaxRAMPercentage=10.0");
+    }
+
+    @Test
+    void moreNodesThanFitAreRefused() {
+        assertThatThrownBy(() -> Server.heapOption(10, GB))
+                .isInstanceOf(UserError.class)
+                .hasMessageContaining("at most 9");
+    }
+}

@@ -1,6 +1,7 @@
 package dev.weft.cli;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.config.PrivateFiles;
 import dev.weft.console.ConsoleServer;
 import dev.weft.local.Server;
 import dev.weft.local.UserError;
@@ -52,6 +53,9 @@ final class ConsoleCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         if ((certificate == null) != (key == null)) {
             throw new UserError("give --cert and --key together");
+        }
+        if (key != null) {
+            PrivateFiles.require(key);
         }
         ClusterConfig config = dir.config();
         ConsoleServer.Options options = new ConsoleServer.Options(

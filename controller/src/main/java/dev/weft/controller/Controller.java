@@ -1,6 +1,7 @@
 package dev.weft.controller;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.config.PrivateFiles;
 import dev.weft.controller.lease.ControllerCore;
 import dev.weft.controller.ratis.RatisConsensus;
 import dev.weft.loop.CarrierLoop;
@@ -8,7 +9,6 @@ import dev.weft.membership.LinuxProcesses;
 import dev.weft.net.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 
@@ -37,9 +37,10 @@ public final class Controller implements AutoCloseable {
                     "this cluster's controllers are numbered 0 to " + (count - 1) + ", not " + index);
         }
         try {
-            Files.createDirectories(dataDir);
+            PrivateFiles.claimFolder(dataDir);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot make the data folder " + dataDir + ": choose a writable place", e);
+            throw new UncheckedIOException(
+                    "cannot use the data folder " + dataDir + " (" + e.getMessage() + "): choose a writable place", e);
         }
         CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
         NettyNetwork network = new NettyNetwork(loop, config);

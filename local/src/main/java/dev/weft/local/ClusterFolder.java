@@ -4,6 +4,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import dev.weft.config.ClusterConfig;
+import dev.weft.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -57,7 +58,7 @@ final class ClusterFolder {
     <T> T locked(Change<T> change) {
         synchronized (JVM_LOCK) {
             try {
-                Files.createDirectories(dir.resolve("logs"));
+                PrivateFiles.claimFolder(dir.resolve("logs"));
                 try (FileChannel file = FileChannel.open(
                                 dir.resolve("local.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                         FileLock _ = file.lock()) {

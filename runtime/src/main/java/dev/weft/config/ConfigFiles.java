@@ -12,13 +12,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -61,7 +58,7 @@ final class ConfigFiles {
                 "checksum." + CERTIFICATE + "=" + checksum(credentials.certificatePem()),
                 "checksum." + KEY + "=" + checksum(credentials.keyPem()));
         try {
-            Files.createDirectories(dir);
+            PrivateFiles.createFolder(dir);
             write(dir, SECRET, credentials.secretHex());
             write(dir, AUTHORITY, credentials.authorityPem());
             write(dir, CERTIFICATE, credentials.certificatePem());
@@ -104,8 +101,8 @@ final class ConfigFiles {
                 readChecked(dir, AUTHORITY, settings),
                 readChecked(dir, CERTIFICATE, settings),
                 readChecked(dir, KEY, settings));
-        requirePrivate(dir.resolve(SECRET));
-        requirePrivate(dir.resolve(KEY));
+        PrivateFiles.require(dir.resolve(SECRET));
+        PrivateFiles.require(dir.resolve(KEY));
         List<Address> addresses = Arrays.stream(controllers.split(",", -1))
                 .map(address -> Address.parse(address.strip()))
                 .toList();
@@ -117,7 +114,7 @@ final class ConfigFiles {
     static String loadToken(Path dir) {
         Path file = dir.resolve(TOKEN);
         String token = read(file);
-        requirePrivate(file);
+        PrivateFiles.require(file);
         if (!token.matches("[A-Za-z0-9._~+/=-]{32,512}")) {
             throw new ConfigException(file + " must hold one word of 32 to 512 letters and digits; make one with:"
                     + " openssl rand -hex 32");
@@ -127,8 +124,7 @@ final class ConfigFiles {
 
     /** Private from its creation, and whole or absent after a power cut. */
     private static void write(Path dir, String name, String text) throws IOException {
-        Path draft = Files.createTempFile(
-                dir, name, ".tmp", PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Path draft = Files.createTempFile(dir, name, ".tmp", PrivateFiles.FILE);
         try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
             ByteBuffer bytes = StandardCharsets.UTF_8.encode(text + "\n");
             while (bytes.hasRemaining()) {
@@ -161,19 +157,6 @@ final class ConfigFiles {
             throw new ConfigException(file + " may not be read by this user; run Weft as the file's owner", e);
         } catch (IOException e) {
             throw new ConfigException(file + " cannot be read (" + e.getMessage() + ")" + RECOPY, e);
-        }
-    }
-
-    private static void requirePrivate(Path file) {
-        try {
-            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-            if (!PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
-                throw new ConfigException(
-                        file + " is open to other users (" + PosixFilePermissions.toString(permissions)
-                                + "), and whoever reads it can use the cluster; run: chmod 600 " + file);
-            }
-        } catch (IOException e) {
-            throw new ConfigException("cannot read the permissions of " + file + RECOPY, e);
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weft.config.PrivateFiles;
 import dev.weft.wire.Out;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 
 /** A real folder, locked against other processes until it is closed. */
 final class FolderDisk implements Disk, Closeable {
@@ -25,11 +27,12 @@ final class FolderDisk implements Disk, Closeable {
 
     FolderDisk(Path folder) throws IOException {
         this.folder = folder;
-        if (!Files.isDirectory(folder)) {
-            Files.createDirectories(folder);
+        boolean existed = Files.isDirectory(folder);
+        PrivateFiles.claimFolder(folder);
+        if (!existed) {
             sync(folder.toAbsolutePath().resolve(".."));
         }
-        lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+        lock = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), PrivateFiles.FILE);
         try {
             if (lock.tryLock() == null) {
                 throw new OverlappingFileLockException();
@@ -61,7 +64,7 @@ final class FolderDisk implements Disk, Closeable {
 
     @Override
     public File open(String name) throws IOException {
-        FileChannel file = FileChannel.open(folder.resolve(name), CREATE, WRITE);
+        FileChannel file = FileChannel.open(folder.resolve(name), Set.of(CREATE, WRITE), PrivateFiles.FILE);
         return new File() {
             @Override
             public void write(long position, byte[] bytes, int offset, int length) throws IOException {

@@ -6,7 +6,9 @@ import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +47,25 @@ class ArgumentsTest {
             assertRefused(
                     "is in use", "node", "--dir", dir, "--app", TestCluster.APP, "--name", "n", "--listen", listen);
         }
+    }
+
+    @Test
+    void aConsoleRefusesAKeyThatOthersCanRead() throws Exception {
+        Command.weft("init", "--dir", dir, "--controllers", "127.0.0.1:1,127.0.0.1:2,127.0.0.1:3", "--nodes", 3)
+                .awaitSuccess();
+        Path key = Files.copy(dir.resolve("member.key"), dir.resolve("web.key"));
+        Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+        assertRefused(
+                "chmod 600 " + key,
+                "console",
+                "--dir",
+                dir,
+                "--listen",
+                "127.0.0.1:0",
+                "--cert",
+                dir.resolve("member.pem"),
+                "--key",
+                key);
     }
 
     @Test

@@ -12,6 +12,8 @@ import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,25 @@ class ClusterCommandTest {
         return Command.weft("run", "--dir", dir, "--app", TestCluster.APP, Note.class.getName(), text, exitCode);
     }
 
+    private static List<Path> privateFolders(LocalCluster cluster) {
+        return Stream.concat(
+                        Stream.of(cluster.dir().resolve("logs")),
+                        cluster.processes().stream().map(LocalProcess::dataDir))
+                .toList();
+    }
+
+    private static void assertPrivate(LocalCluster cluster) throws IOException {
+        for (Path folder : privateFolders(cluster)) {
+            assertThat(mode(folder)).as(folder.toString()).isEqualTo("rwx------");
+        }
+        assertThat(mode(cluster.process("node-1").dataDir().resolve("identity")))
+                .isEqualTo("rw-------");
+    }
+
+    private static String mode(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+
     @Test
     void aFolderKeepsItsDataThroughAKillAStopAndACopy() throws Exception {
         Path dir = parent.resolve("a cluster");
@@ -59,6 +80,7 @@ class ClusterCommandTest {
         assertThat(first.output()).isEqualTo("note=a");
 
         LocalCluster cluster = LocalCluster.open(dir);
+        assertPrivate(cluster);
         cluster.kill("node-2");
         assertThat(cluster.ready()).isFalse();
         Command.weft("cluster", "start", "node-2", "--dir", dir).awaitSuccess();
@@ -69,9 +91,14 @@ class ClusterCommandTest {
         assertThat(status(dir).get("ready").getAsBoolean()).isFalse();
         Path copy = parent.resolve("copy");
         Folders.copy(dir, copy);
+        // An earlier release left its folders open.
+        for (Path folder : privateFolders(cluster)) {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
 
         // The copy finds its ports taken by the original, and from then on the two know nothing of each other.
         up(dir);
+        assertPrivate(cluster);
         up(copy);
         assertThat(note(dir, "b", 0).awaitSuccess()).isEqualTo("note=ab");
         assertThat(note(copy, "c", 0).awaitSuccess()).isEqualTo("note=ac");

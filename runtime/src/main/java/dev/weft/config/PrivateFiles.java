@@ -1,0 +1,54 @@
+package dev.weft.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+
+/** Keys, saved state and logs are for their owner alone, whatever the umask. */
+public final class PrivateFiles {
+    private static final Set<PosixFilePermission> OWNER = PosixFilePermissions.fromString("rwx------");
+
+    /** Makes a file private from its creation. */
+    public static final FileAttribute<?> FILE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+    private PrivateFiles() {}
+
+    /** Makes the folder and its missing parents. One that exists keeps its mode, since it may hold others' files. */
+    public static void createFolder(Path folder) throws IOException {
+        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER));
+    }
+
+    /** Makes a folder that only Weft uses. One that exists is closed to other users, and so is all that it holds. */
+    public static void claimFolder(Path folder) throws IOException {
+        createFolder(folder);
+        if (!OWNER.containsAll(Files.getPosixFilePermissions(folder))) {
+            try {
+                Files.setPosixFilePermissions(folder, OWNER);
+            } catch (IOException e) {
+                throw new IOException(
+                        folder + " is open to other users, and this user cannot close it; give a folder that this user"
+                                + " owns, such as a new one inside it",
+                        e);
+            }
+        }
+    }
+
+    /** Throws {@link ConfigException} if other users have any right to the file, or it is missing. */
+    public static void require(Path file) {
+        Set<PosixFilePermission> permissions;
+        try {
+            permissions = Files.getPosixFilePermissions(file);
+        } catch (IOException e) {
+            throw new ConfigException("cannot read " + file + " (" + e + "); check its path and its owner", e);
+        }
+        if (!OWNER.containsAll(permissions)) {
+            throw new ConfigException(file + " is open to other users (" + PosixFilePermissions.toString(permissions)
+                    + "), and it is a secret; run: chmod 600 " + file);
+        }
+    }
+}

@@ -28,5 +28,15 @@ Direct writes saved about a seventh on small commits and nothing on large ones, 
 The first guess was 150 ns for replaying a change. It was about 1 µs, two thirds of it in the lookup's cache misses. The tables took
 230 MB of heap. A read, delta, apply and append took 1.2 to 2.3 µs, and logged 62 bytes, 32 or so of them the key.
 
+**Values that look like frames.** Recovery looks for frames at every multiple of 8, and a recycled file holds old values. So
+14 KB of bytes laid out like headers stopped all three copies from starting, or passed for records. Zeroing a file before its
+reuse would double the writes, and leave the same hole inside a torn frame. A salt mixed into the checksums closes it, but
+dies with the `identity` file, and the folder with it. So the salt stands in each frame's body, added to the frame's offset. The
+header kept its layout on purpose: format 1 takes a folder whose frames and `identity` it cannot parse for an empty one, and
+would have deleted the log after a downgrade. Now it refuses by name.
+
+**Read errors** used to end the start, though they are how bad sectors show. A file that fails is now read again in blocks of
+4 KB, and counts as damage even if no frame is missed, since the bad block may hide the last ones.
+
 **What the tests found.** A crash while damaged files were being set aside could leave the rest looking like a healthy old part
 of the log, which compaction then recycled. The salvaged log now starts one position late, so any file left behind is damage again.

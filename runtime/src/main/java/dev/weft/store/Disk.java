@@ -1,6 +1,5 @@
 package dev.weft.store;
 
-import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.List;
 
@@ -11,13 +10,15 @@ import java.util.List;
 public interface Disk {
     List<String> list() throws IOException;
 
-    /** Appends the whole file to the buffer. */
-    void read(String name, Out into) throws IOException;
+    long size(String name) throws IOException;
+
+    /** Fills that range of the array from the position on. After a failure the range holds anything. */
+    void read(String name, long position, byte[] into, int offset, int length) throws IOException;
 
     default byte[] read(String name) throws IOException {
-        Out bytes = new Out();
-        read(name, bytes);
-        return bytes.toBytes();
+        byte[] bytes = new byte[Math.toIntExact(size(name))];
+        read(name, 0, bytes, 0, bytes.length);
+        return bytes;
     }
 
     /** Opens the file for writing, and makes it if there is none. */

@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weft.config.PrivateFiles;
-import dev.weft.wire.Out;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -53,11 +53,20 @@ final class FolderDisk implements Disk, Closeable {
     }
 
     @Override
-    public void read(String name, Out into) throws IOException {
+    public long size(String name) throws IOException {
+        return Files.size(folder.resolve(name));
+    }
+
+    @Override
+    public void read(String name, long position, byte[] into, int offset, int length) throws IOException {
         try (FileChannel file = FileChannel.open(folder.resolve(name), READ)) {
-            into.reserve(Math.toIntExact(file.size() + MAX_TRANSFER));
-            for (int read = 0; read >= 0; read = file.read(ByteBuffer.wrap(into.array(), into.size(), MAX_TRANSFER))) {
-                into.truncate(into.size() + read);
+            for (int done = 0; done < length; ) {
+                int part = Math.min(MAX_TRANSFER, length - done);
+                int read = file.read(ByteBuffer.wrap(into, offset + done, part), position + done);
+                if (read < 0) {
+                    throw new EOFException(name + " ends at byte " + (position + done));
+                }
+                done += read;
             }
         }
     }

@@ -40,7 +40,7 @@ final class FrameBuffer {
     }
 
     int recordBytes() {
-        return size() - LogFrame.HEADER;
+        return size() - LogFrame.SEALED_HEADER;
     }
 
     void clear() {
@@ -49,14 +49,16 @@ final class FrameBuffer {
         if (latest.array().length > MAX_KEPT_BYTES) {
             latest = new Out(FIRST_BYTES);
         }
-        latest.truncate(LogFrame.HEADER);
+        latest.truncate(LogFrame.SEALED_HEADER);
     }
 
     /** Fills in the header, and writes the frame to the disk. */
-    void commit(Disk.File file, long offset, long segment, int owner, long start, long floor) throws IOException {
+    void commit(Disk.File file, long offset, long segment, int owner, long salt, long start, long floor)
+            throws IOException {
         List<Slice> parts = new ArrayList<>(earlier);
         parts.add(Slice.of(latest));
-        new LogFrame(segment, FolderOwner.FORMAT, owner, start, floor, recordBytes(), checksum(parts))
+        Bytes.setI64(parts.getFirst().array(), LogFrame.HEADER, LogFrame.seal(salt, offset));
+        new LogFrame(segment, FolderOwner.FORMAT, owner, start, floor, size() - LogFrame.HEADER, checksum(parts))
                 .header()
                 .copyTo(parts.getFirst().array(), 0);
         long at = offset;

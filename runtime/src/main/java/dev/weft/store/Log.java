@@ -37,6 +37,7 @@ final class Log {
     private final Background writer;
     private final LogStore.Sizes sizes;
     private final int owner;
+    private final long salt;
     private final Contents contents;
     private final LongConsumer onDurable;
     private final Runnable flush = this::flush;
@@ -88,6 +89,7 @@ final class Log {
         this.writer = writer;
         this.sizes = sizes;
         this.owner = recovered.identity.mark();
+        this.salt = recovered.salt();
         this.contents = recovered.contents;
         this.onDurable = onDurable;
         this.appended = recovered.end;
@@ -179,7 +181,7 @@ final class Log {
         long start = durable;
         long floor = writingFloor;
         writer.run(
-                () -> frame.commit(open(segment), offset, segment.number, owner, start, floor),
+                () -> frame.commit(open(segment), offset, segment.number, owner, salt, start, floor),
                 thrown -> written(segment, thrown));
     }
 

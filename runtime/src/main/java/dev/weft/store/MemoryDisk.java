@@ -1,6 +1,5 @@
 package dev.weft.store;
 
-import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +62,11 @@ public final class MemoryDisk implements Disk {
         }
     }
 
+    /** From now on, every read of that byte of the file fails. */
+    public void badSector(String name, long offset) throws IOException {
+        existing(name).badOffset = offset;
+    }
+
     /** A disk with what this one shows now. */
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk();
@@ -85,9 +89,17 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void read(String name, Out into) throws IOException {
-        byte[] bytes = existing(name).cached;
-        into.raw(bytes, 0, bytes.length);
+    public long size(String name) throws IOException {
+        return existing(name).cached.length;
+    }
+
+    @Override
+    public void read(String name, long position, byte[] into, int offset, int length) throws IOException {
+        Content file = existing(name);
+        if (file.badOffset >= position && file.badOffset < position + length) {
+            throw new IOException("Input/output error");
+        }
+        System.arraycopy(file.cached, Math.toIntExact(position), into, offset, length);
     }
 
     @Override
@@ -138,6 +150,7 @@ public final class MemoryDisk implements Disk {
     private final class Content implements File {
         byte[] cached = {};
         byte[] stored = {};
+        long badOffset = -1;
         private final java.util.BitSet dirty = new java.util.BitSet();
 
         @Override

@@ -61,7 +61,7 @@ final class Salvage {
 
     private void writeFile() throws IOException {
         try (Disk.File file = disk.open(Segment.name(number))) {
-            frame.commit(file, 0, number++, found.identity.mark(), position, floor);
+            frame.commit(file, 0, number++, found.identity.mark(), found.salt(), position, floor);
         }
         disk.syncFolder();
         position += frame.recordBytes();

@@ -17,7 +17,7 @@ final class Segment {
     /** The log position after its last durable frame. */
     long end;
 
-    /** False once a write to it may have failed. */
+    /** False if it has an old format, or once a write to it may have failed. */
     boolean reusable = true;
 
     Segment(long number, long size) {

@@ -36,6 +36,10 @@ record Slice(byte[] array, int offset, int length) {
         return Arrays.copyOfRange(array, offset, offset + length);
     }
 
+    boolean sameBytes(Slice other) {
+        return Arrays.equals(array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+    }
+
     void copyTo(byte[] target, int at) {
         System.arraycopy(array, offset, target, at, length);
     }

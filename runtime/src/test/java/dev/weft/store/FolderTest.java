@@ -92,6 +92,18 @@ class FolderTest {
         }
     }
 
+    /** A folder in a file's place gives a real error on each read. */
+    @Test
+    void aFileThatCannotBeReadIsSetAside() throws Exception {
+        write(new byte[1]);
+        Files.createFile(Files.createDirectory(folder.resolve(Segment.name(9))).resolve("content"));
+        try (LogStore store = LogStore.open(loop, folder, "c1", "n1")) {
+            assertThat(store.damage()).isNotNull();
+            assertThat(store.copy(3).read(ref(0))).hasSize(1);
+        }
+        assertThat(folder.resolve("damaged-10-" + Segment.name(9))).exists();
+    }
+
     @Test
     void aFolderInUseIsRefused() throws Exception {
         try (var _ = LogStore.open(loop, folder, "c1", "n1")) {
@@ -113,9 +125,9 @@ class FolderTest {
 
     @Test
     void aNewerFormatIsRefused() throws Exception {
-        byte[] lines = "weft-store 2\ncluster c1\nnode n1".getBytes(StandardCharsets.UTF_8);
+        byte[] lines = "weft-store 3\ncluster c1\nnode n1".getBytes(StandardCharsets.UTF_8);
         String checksum = HexFormat.of().toHexDigits(Bytes.checksum(lines, 0, lines.length));
-        Files.writeString(folder.resolve("identity"), "weft-store 2\r\ncluster c1\r\nnode n1\r\nchecksum " + checksum);
-        assertRefused("c1", "n1", "has format 2");
+        Files.writeString(folder.resolve("identity"), "weft-store 3\r\ncluster c1\r\nnode n1\r\nchecksum " + checksum);
+        assertRefused("c1", "n1", "has format 3");
     }
 }

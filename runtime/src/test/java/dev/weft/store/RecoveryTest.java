@@ -214,6 +214,50 @@ class RecoveryTest {
     }
 
     @Test
+    void aReadErrorAnywhereIsSalvagedAndTheFileNeverUsedAgain() throws IOException {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            Run run = new Run(random, new MemoryDisk());
+            run.work(300, false);
+            run.rig.settle();
+            MemoryDisk disk = run.rig.disk;
+            String name = disk.list().get(random.nextInt(disk.list().size()));
+            disk.badSector(name, random.nextLong(disk.size(name)));
+
+            List<String> state = state(new Rig(disk).store);
+            for (int shard = 0; shard < SHARDS; shard++) {
+                int index = shard;
+                assertThat(run.history.values()).anyMatch(had -> had.get(index).equals(state.get(index)));
+            }
+            if (name.equals("identity")) {
+                assertThat(state).isEqualTo(state(run.rig.store));
+            } else {
+                assertThat(disk.list()).doesNotContain(name).anyMatch(kept -> kept.endsWith("-" + name));
+            }
+            Store again = new Rig(disk).store;
+            assertThat(again.damage()).isNull();
+            assertThat(state(again)).isEqualTo(state);
+        }
+    }
+
+    @Test
+    void whatFollowsABadSectorInItsFileIsRead() throws IOException {
+        Rig rig = new Rig(new MemoryDisk(), LogStore.Sizes.DEFAULT);
+        Store.Copy copy = rig.store.create(4);
+        rig.settle();
+        put(copy, ref(0), bytes(new Random(1), 20_000));
+        rig.settle();
+        put(rig.store.create(5), ref(0), new byte[7]);
+        rig.settle();
+        rig.disk.badSector(Segment.name(1), 10_000);
+
+        Store store = new Rig(rig.disk).store;
+        assertThat(store.damage().shortened()).contains(4);
+        assertThat(store.copy(4).size()).isZero();
+        assertThat(store.copy(5).read(ref(0))).hasSize(7);
+    }
+
+    @Test
     void compactionBoundsTheDisk() throws IOException {
         Random random = new Random(1);
         Rig rig = new Rig(new MemoryDisk());

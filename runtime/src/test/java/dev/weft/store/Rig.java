@@ -22,8 +22,12 @@ final class Rig implements ThreadlessLoop {
     private long now;
 
     Rig(MemoryDisk disk) throws IOException {
+        this(disk, LogStore.Sizes.SMALL);
+    }
+
+    Rig(MemoryDisk disk, LogStore.Sizes sizes) throws IOException {
         this.disk = disk;
-        this.store = LogStore.open(this, disk, "c1", "n1", writer::add, janitor::add, LogStore.Sizes.SMALL);
+        this.store = LogStore.open(this, disk, "c1", "n1", writer::add, janitor::add, sizes);
     }
 
     static Ref ref(int key) {

@@ -1,0 +1,88 @@
+package dev.weft.store;
+
+import static dev.weft.store.Rig.bytes;
+import static dev.weft.store.Rig.put;
+import static dev.weft.store.Rig.ref;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values that are laid out like the log's frames stay in recycled files, where a restart must not believe them. */
+class LookalikeTest {
+    private static final int OWN = new FolderOwner("c1", "n1").mark();
+
+    /**
+     * What format 1 left after {@code writeLookalikes(rig, 1, OWN + 1, ..)} had gone on until its own recovery refused
+     * the folder. The last writes were "first" to key 1, and "second" to key 2.
+     */
+    private static final Path FORMAT_1 = Path.of("src/test/resources/store-format-1");
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "2, true", "2, false", "9, true"})
+    void aRestartPassesOverThem(int format, boolean own) throws IOException {
+        Rig rig = new Rig(new MemoryDisk());
+        rig.store.create(0);
+        assertEveryRestartIsExact(rig, format, own ? OWN : OWN + 1);
+    }
+
+    @Test
+    void aFolderOfFormatOneOpensDespiteThemAndIsSafeFromThenOn() throws IOException {
+        MemoryDisk disk = new MemoryDisk();
+        try (var files = Files.list(FORMAT_1)) {
+            for (Path file : files.toList()) {
+                disk.put(file.getFileName().toString(), Files.readAllBytes(file));
+            }
+        }
+        Rig rig = new Rig(disk);
+        assertThat(rig.store.damage()).isNull();
+        assertThat(rig.store.copy(0).read(ref(1))).asString().isEqualTo("first");
+        assertThat(rig.store.copy(0).read(ref(2))).asString().isEqualTo("second");
+        assertThat(disk.read("identity")).asString().startsWith("weft-store 2\n");
+        assertEveryRestartIsExact(rig, 1, OWN);
+    }
+
+    private void assertEveryRestartIsExact(Rig rig, int format, int owner) throws IOException {
+        for (int round = 0; round < 100; round++) {
+            writeLookalikes(rig, format, owner, random);
+            MemoryDisk disk = rig.disk.copy();
+            if (round % 2 == 1) {
+                disk.delete("identity");
+            }
+            Store reopened = new Rig(disk).store;
+            assertThat(reopened.damage()).isNull();
+            assertThat(Rig.describe(reopened.copy(0))).isEqualTo(Rig.describe(rig.store.copy(0)));
+        }
+    }
+
+    /** Stores frames that drop shard 0, for each of the next files and at every alignment, and then other values. */
+    static void writeLookalikes(Rig rig, int format, int owner, Random random) throws IOException {
+        long[] files = Segment.list(rig.disk);
+        long newest = files.length == 0 ? 0 : files[files.length - 1];
+        Out value = new Out();
+        for (int i = 0; i < 24; i++) {
+            Out body = format == 1 ? new Out() : new Out().i64(0);
+            RecordType.DROP.writeHead(body, 0, 0, 0);
+            int checksum = Bytes.checksum(body.array(), 0, body.size());
+            Slice header = new LogFrame(newest + 2 + i / 8, format, owner, 0, 0, body.size(), checksum).header();
+            value.raw(header.array(), 0, header.length())
+                    .raw(body.array(), 0, body.size())
+                    .u8(0);
+        }
+        for (byte[] next : List.of(value.toBytes(), bytes(random, random.nextInt(900)))) {
+            put(rig.store.copy(0), ref(0), null);
+            put(rig.store.copy(0), ref(0), next);
+            rig.settle();
+        }
+    }
+}

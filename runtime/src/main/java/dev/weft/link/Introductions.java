@@ -6,8 +6,8 @@ import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Connects a node that joins a large, serving cluster to the other members, a few at a time. Hundreds of handshakes take
- * it seconds, which are better spent while it only copies shards than once calls wait for each.
+ * Connects a member that has just joined to the others, a few at a time. Hundreds of handshakes take it seconds, which
+ * are better spent before calls wait for each.
  */
 final class Introductions {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

@@ -27,10 +27,7 @@ public interface Links {
     /** Writes the message now and sends it at the end of the batch. The target may be this member, or evicted. */
     void send(long to, Lane lane, Writable message);
 
-    /**
-     * As {@link #send}, for a message whose loss someone else would notice: a request whose answer is {@linkplain #expect
-     * expected}, that answer, or a spare copy. A large cluster spends no packet on its acknowledgement for some seconds.
-     */
+    /** The same as {@link #send}. */
     default void sendUnwatched(long to, Lane lane, Writable message) {
         send(to, lane, message);
     }
@@ -43,6 +40,9 @@ public interface Links {
         });
     }
 
+    /** Opens connections to the nodes that joined earlier, in the background, so that no call waits for a handshake. */
+    default void connectAhead() {}
+
     void handle(Lane lane, Handler handler);
 
     /** Bytes sent to the peer on that lane and not yet acknowledged. */
@@ -50,7 +50,8 @@ public interface Links {
 
     /**
      * Counts the answers that this member awaits from the peer. While that is above 0, or a message is unacknowledged,
-     * silence is probed, and in the end complained of.
+     * silence is probed, and in the end complained of. A message that the peer's host does not take is probed for after
+     * 250 ms. Other probes are limited to 16 a second, so among many silent peers each waits long for its turn.
      */
     void expect(long peer, int change);
 

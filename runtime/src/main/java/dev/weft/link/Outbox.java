@@ -24,18 +24,8 @@ final class Outbox {
     private long sent;
     private long end;
 
-    /** The ends of the newest watched message and of the newest unwatched one. */
-    private long watchedEnd;
-
-    private long unwatchedEnd;
-
-    void add(long epoch, Writable message, boolean watched) {
+    void add(long epoch, Writable message) {
         write(epoch, message, 0);
-        if (watched) {
-            watchedEnd = end;
-        } else {
-            unwatchedEnd = end;
-        }
     }
 
     /** The huge rest becomes a chunk, which is too large to be added to or filled again. */
@@ -43,7 +33,6 @@ final class Outbox {
         write(epoch, start, rest.size());
         chunks.add(rest);
         end += rest.size();
-        watchedEnd = end;
     }
 
     private void write(long epoch, Writable message, int restBytes) {
@@ -56,18 +45,6 @@ final class Outbox {
         int before = tail.size();
         Wire.writeMessage(tail, epoch, message, restBytes);
         end += tail.size() - before;
-    }
-
-    boolean hasWatched() {
-        return acked < watchedEnd;
-    }
-
-    boolean hasUnwatched() {
-        return acked < unwatchedEnd;
-    }
-
-    void watchAll() {
-        watchedEnd = end;
     }
 
     long backlog() {

@@ -6,9 +6,9 @@ import dev.weft.membership.View;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The exception is two dials that cross: the lower incarnation keeps its own, and only reads the other, which the
  *       higher closes on its own. If a probe arrives there instead, the lower's dial is not getting through.
  * </ul>
+ *
+ * <p>While it awaits an acknowledgement or an answer, it watches for silence. Bytes that the peer's host has not taken
+ * are probed for at once. Otherwise the link worked when it was last needed, and the probe waits for its turn.
  */
 final class Peer implements Inbox.Sink {
     private static final Links.Lane[] LANES = Links.Lane.values();
@@ -33,6 +36,8 @@ final class Peer implements Inbox.Sink {
     /** This much is acknowledged at once, so that the sender's window stays open. Less waits for a frame or a probe. */
     private static final int PROMPT_ACK_BYTES = Wire.WINDOW_BYTES / 4;
 
+    private static final long NONE = -1;
+
     final long id;
 
     /** An epoch whose view has the peer. If a view as new as this lacks it, it is gone. */
@@ -41,10 +46,14 @@ final class Peer implements Inbox.Sink {
     /** In the owner's list of links to flush. */
     boolean due;
 
-    /** In the owner's list of links to tick. */
-    boolean watched;
+    /** In the ticker's list of links to tick. */
+    boolean ticked;
+
+    /** In the ticker's line for a routine probe. */
+    boolean queued;
 
     private final ReliableLinks links;
+    private final Ticker ticker;
     private final Loop loop;
     private final Membership membership;
     private final Outbox[] outboxes = new Outbox[LANES.length];
@@ -63,11 +72,23 @@ final class Peer implements Inbox.Sink {
     /** The silence starts with the first tick after this was set. */
     private boolean heard = true;
 
-    private boolean heardSinceSweep;
+    /** A bit for each lane that has bytes to be acknowledged, and for each that has received bytes not yet reported. */
+    private int unacknowledgedLanes;
+
+    private int unreportedLanes;
+
+    /** The age of the oldest bytes that are not known to have reached the peer's host, or {@link #NONE}. */
+    private long undeliveredNanos = NONE;
+
+    /** The link is silent and not ticked, since {@link #restingSinceNanos}. It waits for its turn to probe. */
+    private boolean resting;
+
+    private long restingSinceNanos;
     private boolean dropped;
 
-    Peer(ReliableLinks links, Loop loop, Membership membership, long id, long memberAtEpoch) {
+    Peer(ReliableLinks links, Ticker ticker, Loop loop, Membership membership, long id, long memberAtEpoch) {
         this.links = links;
+        this.ticker = ticker;
         this.loop = loop;
         this.membership = membership;
         this.id = id;
@@ -78,12 +99,26 @@ final class Peer implements Inbox.Sink {
         }
     }
 
-    Outbox outbox(Links.Lane lane) {
-        return outboxes[lane.ordinal()];
+    /** The message leaves at the end of the batch. */
+    void send(Links.Lane lane, long epoch, Writable message) {
+        outboxes[lane.ordinal()].add(epoch, message);
+        added(lane);
+    }
+
+    void send(Links.Lane lane, long epoch, Writable start, Out rest) {
+        outboxes[lane.ordinal()].add(epoch, start, rest);
+        added(lane);
+    }
+
+    long backlog(Links.Lane lane) {
+        return outboxes[lane.ordinal()].backlog();
     }
 
     void expect(int change) {
         expected = Math.max(0, expected + change);
+        if (!resting || !isWaiting()) {
+            ticker.watch(this);
+        }
     }
 
     long silenceNanos() {
@@ -124,7 +159,8 @@ final class Peer implements Inbox.Sink {
         if (dropped) {
             return;
         }
-        if (current == null && (isWaiting() || any(Outbox::hasUnwatched))) {
+        if (isWaiting()) {
+            ticker.watch(this);
             connect();
         }
         if (current == null) {
@@ -142,18 +178,15 @@ final class Peer implements Inbox.Sink {
         }
         mustProbe = false;
         mustAnswer = false;
-        for (Outbox outbox : outboxes) {
-            speak |= outbox.canSend();
-        }
-        if (!speak) {
+        int sendable = sendableLanes();
+        if (!speak && sendable == 0) {
             return;
         }
-        for (Inbox inbox : inboxes) {
-            if (inbox.unreported() > 0) {
-                inbox.writeAck(frame);
-            }
+        for (; unreportedLanes != 0; unreportedLanes &= unreportedLanes - 1) {
+            inboxes[Integer.numberOfTrailingZeros(unreportedLanes)].writeAck(frame);
         }
-        for (int lane = 0; lane < outboxes.length; lane++) {
+        for (; sendable != 0; sendable &= sendable - 1) {
+            int lane = Integer.numberOfTrailingZeros(sendable);
             while (outboxes[lane].canSend()) {
                 if (frame.size() >= Wire.FRAGMENT_BYTES) {
                     connection.send(frame.array(), 0, frame.size());
@@ -161,6 +194,7 @@ final class Peer implements Inbox.Sink {
                 }
                 outboxes[lane].sendFragment(frame, lane);
             }
+            undeliveredNanos = Math.max(0, undeliveredNanos);
         }
         if (frame.size() > 0) {
             connection.send(frame.array(), 0, frame.size());
@@ -176,41 +210,50 @@ final class Peer implements Inbox.Sink {
         if (heard || !waiting) {
             silence.reset(waiting ? stepNanos : 0);
             heard = !waiting;
+            resting = false;
+            undeliveredNanos = unacknowledgedLanes == 0 ? NONE : 0;
             closeSpare();
+            if (!waiting) {
+                for (Outbox outbox : outboxes) {
+                    outbox.trim();
+                }
+            }
+            return waiting;
+        }
+        if (resting) {
+            endRest();
         } else {
             silence.advance(stepNanos);
-            if (isOnlyReached(current) || isOnlyReached(spare)) {
-                silence.reached();
-            }
-            if (!membership.leased()) {
-                // This member is the likelier one to be cut off. Its callers' patience runs out all the same.
-                silence.putOffComplaint();
-            }
+        }
+        if (silence.isProbing()) {
             pursue();
+        } else {
+            considerProbe(stepNanos);
         }
-        if (!waiting) {
-            for (Outbox outbox : outboxes) {
-                outbox.trim();
-            }
-        }
-        return waiting;
+        return !resting;
     }
 
-    /** Returns whether the link needs further sweeps. */
-    boolean sweep() {
-        boolean open = any(Outbox::hasUnwatched);
-        if (open && !heardSinceSweep) {
-            watchAll();
+    /** Its turn for a routine probe has come. Returns whether it still needed one. */
+    boolean takeTurn() {
+        if (dropped || heard || !isWaiting() || silence.isProbing()) {
+            return false;
         }
-        heardSinceSweep = false;
-        return open;
+        if (resting) {
+            endRest();
+        }
+        boolean wanted = silence.wantsFirstProbe(unacknowledgedLanes != 0);
+        if (wanted) {
+            beginProbing(false);
+        }
+        ticker.watch(this);
+        return wanted;
     }
 
     void resumeDelivery() {
-        for (Inbox inbox : inboxes) {
-            inbox.resume();
+        for (int lane = 0; lane < inboxes.length; lane++) {
+            inboxes[lane].resume();
+            noteAccepted(lane);
         }
-        acknowledgeIfMuch();
     }
 
     void drop() {
@@ -228,18 +271,79 @@ final class Peer implements Inbox.Sink {
         return dropped || links.deliver(id, lane, epoch, content);
     }
 
+    private void added(Links.Lane lane) {
+        unacknowledgedLanes |= 1 << lane.ordinal();
+        links.flushLater(this);
+    }
+
+    private int sendableLanes() {
+        int sendable = 0;
+        for (int lanes = unacknowledgedLanes; lanes != 0; lanes &= lanes - 1) {
+            if (outboxes[Integer.numberOfTrailingZeros(lanes)].canSend()) {
+                sendable |= Integer.lowestOneBit(lanes);
+            }
+        }
+        return sendable;
+    }
+
+    private void considerProbe(long stepNanos) {
+        if (undeliveredNanos != NONE) {
+            undeliveredNanos += stepNanos;
+        }
+        boolean unacknowledged = unacknowledgedLanes != 0;
+        if (!silence.wantsFirstProbe(unacknowledged)) {
+            return;
+        }
+        if (current == null || !current.proven) {
+            beginProbing(unacknowledged);
+            return;
+        }
+        if (undeliveredNanos >= Silence.UNACKNOWLEDGED_NANOS) {
+            undeliveredNanos = NONE;
+            if (!current.connection().isDelivered()) {
+                beginProbing(true);
+                return;
+            }
+        }
+        ticker.awaitTurn(this);
+        if (undeliveredNanos == NONE) {
+            resting = true;
+            restingSinceNanos = loop.nanoTime();
+        }
+    }
+
+    private void endRest() {
+        resting = false;
+        silence.addUnprobed(loop.nanoTime() - restingSinceNanos);
+    }
+
+    private void beginProbing(boolean undelivered) {
+        silence.beginProbing(undelivered);
+        probe();
+    }
+
+    private void probe() {
+        mustProbe = true;
+        links.flushLater(this);
+    }
+
     private void pursue() {
-        Patience patience = links.patience();
-        if (current != null && silence.wantsNewConnection(current.proven && spare == null, patience)) {
+        if (isOnlyReached(current) || isOnlyReached(spare)) {
+            silence.reached();
+        }
+        if (!membership.leased()) {
+            // This member is the likelier one to be cut off. Its callers' patience runs out all the same.
+            silence.putOffComplaint();
+        }
+        if (current != null && silence.wantsNewConnection(current.proven && spare == null)) {
             closeSpare();
             spare = dial();
             silence.connectionChanged();
         }
-        if (silence.takeProbe(any(Outbox::hasWatched), patience)) {
-            mustProbe = true;
-            links.flushLater(this);
+        if (silence.takeRepeatedProbe()) {
+            probe();
         }
-        if (silence.takeComplaint(patience)) {
+        if (silence.takeComplaint()) {
             membership.complain(id);
         }
     }
@@ -287,6 +391,9 @@ final class Peer implements Inbox.Sink {
         for (int lane = 0; lane < LANES.length; lane++) {
             outboxes[lane].rewind();
             inboxes[lane].forgetReports();
+            if (inboxes[lane].unreported() > 0) {
+                unreportedLanes |= 1 << lane;
+            }
         }
         mustProbe |= silence.probedNanos() > 0;
         mustAnswer |= !end.dialled;
@@ -295,10 +402,9 @@ final class Peer implements Inbox.Sink {
 
     private void read(End end, In frame) {
         end.proven = true;
-        heardSinceSweep = true;
         redialNanos = FIRST_REDIAL_NANOS;
         boolean isAnswer = frame.remaining() == 0;
-        boolean hearsUs = !any(Outbox::hasWatched);
+        boolean hearsUs = unacknowledgedLanes == 0;
         while (frame.remaining() > 0 && !dropped) {
             int entry = frame.u8();
             int lane = entry & Wire.LANE_MASK;
@@ -307,10 +413,13 @@ final class Peer implements Inbox.Sink {
                     long offset = frame.varint();
                     int length = frame.count();
                     inboxes[lane].receive(offset, frame.array(), frame.skip(length), length);
+                    noteAccepted(lane);
                 }
                 case Wire.ACK -> {
                     hearsUs |= outboxes[lane].acknowledge(frame.varint());
-                    if (outboxes[lane].canSend()) {
+                    if (outboxes[lane].backlog() == 0) {
+                        unacknowledgedLanes &= ~(1 << lane);
+                    } else if (outboxes[lane].canSend()) {
                         links.flushLater(this);
                     }
                 }
@@ -324,8 +433,13 @@ final class Peer implements Inbox.Sink {
             }
         }
         // A link may be broken only towards the peer, which then still speaks but acknowledges nothing.
-        heard |= isAnswer || (hearsUs && !any(Outbox::hasUnwatched));
-        acknowledgeIfMuch();
+        if (isAnswer || hearsUs) {
+            heard = true;
+            if (resting) {
+                resting = false;
+                ticker.watch(this);
+            }
+        }
     }
 
     private void lost(End end) {
@@ -340,9 +454,12 @@ final class Peer implements Inbox.Sink {
             useSpare();
         } else {
             current = null;
-            watchAll();
             redial = loop.schedule(redialNanos, () -> {
                 redial = null;
+                // The peer may not know that bytes which this host took were lost with the connection.
+                if (end.proven) {
+                    connect();
+                }
                 links.flushLater(this);
             });
             redialNanos = Math.min(2 * redialNanos, LONGEST_REDIAL_NANOS);
@@ -350,18 +467,13 @@ final class Peer implements Inbox.Sink {
         }
     }
 
-    private void watchAll() {
-        for (Outbox outbox : outboxes) {
-            outbox.watchAll();
+    private void noteAccepted(int lane) {
+        long unreported = inboxes[lane].unreported();
+        if (unreported > 0) {
+            unreportedLanes |= 1 << lane;
         }
-        links.watch(this);
-    }
-
-    private void acknowledgeIfMuch() {
-        for (Inbox inbox : inboxes) {
-            if (inbox.unreported() >= PROMPT_ACK_BYTES) {
-                answer();
-            }
+        if (unreported >= PROMPT_ACK_BYTES) {
+            answer();
         }
     }
 
@@ -371,16 +483,7 @@ final class Peer implements Inbox.Sink {
     }
 
     private boolean isWaiting() {
-        return expected > 0 || any(Outbox::hasWatched);
-    }
-
-    private boolean any(Predicate<Outbox> test) {
-        for (Outbox outbox : outboxes) {
-            if (test.test(outbox)) {
-                return true;
-            }
-        }
-        return false;
+        return expected > 0 || unacknowledgedLanes != 0;
     }
 
     private void cancelRedial() {

@@ -12,19 +12,14 @@ import dev.weft.wire.Writable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one member: a {@link Peer} for each incarnation that it has talked with, and messages to itself. */
 public final class ReliableLinks implements Links {
     private static final Lane[] LANES = Lane.values();
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    /** Unwatched messages are watched in the end, on a link that has had no frame for one whole round of this. */
-    private static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     private static final int LARGEST_KEPT_BYTES = 1 << 20;
 
     private final Network network;
@@ -33,7 +28,7 @@ public final class ReliableLinks implements Links {
     private final @Nullable Handler[] handlers = new Handler[LANES.length];
     private final Long2ObjectOpenHashMap<Peer> peers = new Long2ObjectOpenHashMap<>();
     private final ArrayDeque<Peer> due = new ArrayDeque<>();
-    private final ArrayDeque<Peer> watched = new ArrayDeque<>();
+    private final Ticker ticker;
     private final Out frame = new Out();
     private final Runnable endBatch = this::endBatch;
 
@@ -45,34 +40,16 @@ public final class ReliableLinks implements Links {
 
     private Out toSelfSpare = new Out();
     private boolean batchEndAsked;
-    private boolean ticking;
-    private long lastTick;
-    private boolean sweeping;
-    private Patience patience;
 
     /** Becomes the network's acceptor and a listener of the membership. */
     public ReliableLinks(Network network, Loop loop, Membership membership) {
         this.network = network;
         this.loop = loop;
         this.membership = membership;
+        this.ticker = new Ticker(loop);
         try (var _ = loop.lock()) {
-            patience = Patience.of(membership.view());
             network.accept(connection -> new Arrival(this, connection));
             membership.listen(new Changes());
-        }
-    }
-
-    @Override
-    public void send(long to, Lane lane, Writable message) {
-        send(to, lane, message, true);
-    }
-
-    @Override
-    public void sendUnwatched(long to, Lane lane, Writable message) {
-        boolean watchedAnyway = patience == Patience.FEW_MEMBERS;
-        send(to, lane, message, watchedAnyway);
-        if (!watchedAnyway) {
-            sweepLater();
         }
     }
 
@@ -82,12 +59,12 @@ public final class ReliableLinks implements Links {
         if (peer == null) {
             Links.super.sendHuge(to, lane, start, rest);
         } else {
-            peer.outbox(lane).add(membership.view().epoch(), start, rest);
-            flushLater(peer);
+            peer.send(lane, membership.view().epoch(), start, rest);
         }
     }
 
-    private void send(long to, Lane lane, Writable message, boolean watchedMessage) {
+    @Override
+    public void send(long to, Lane lane, Writable message) {
         if (to == self() && to != 0) {
             Wire.writeMessage(toSelf, 0, message, 0);
             toSelf.u8(lane.ordinal());
@@ -96,8 +73,7 @@ public final class ReliableLinks implements Links {
         }
         Peer peer = peerIfMember(to);
         if (peer != null) {
-            peer.outbox(lane).add(membership.view().epoch(), message, watchedMessage);
-            flushLater(peer);
+            peer.send(lane, membership.view().epoch(), message);
         }
     }
 
@@ -109,7 +85,7 @@ public final class ReliableLinks implements Links {
     @Override
     public long backlog(long id, Lane lane) {
         Peer peer = peers.get(id);
-        return peer == null ? 0 : peer.outbox(lane).backlog();
+        return peer == null ? 0 : peer.backlog(lane);
     }
 
     @Override
@@ -117,7 +93,6 @@ public final class ReliableLinks implements Links {
         Peer peer = id == self() ? null : peerIfMember(id);
         if (peer != null) {
             peer.expect(change);
-            watch(peer);
         }
     }
 
@@ -133,8 +108,15 @@ public final class ReliableLinks implements Links {
         return peer == null ? 0 : peer.overdueNanos();
     }
 
-    Patience patience() {
-        return patience;
+    @Override
+    public void connectAhead() {
+        // Each member begins with the one that joined just before it, so that none is dialled by all at once.
+        List<Peer> earlier = membership.view().members().stream()
+                .filter(member -> member.isNode() && member.incarnation() < self())
+                .sorted(Comparator.comparingLong(View.Member::incarnation).reversed())
+                .map(member -> Objects.requireNonNull(peerIfMember(member.incarnation())))
+                .toList();
+        new Introductions(loop, earlier.iterator()).step();
     }
 
     Network.Connection connect(Address address, Network.Receiver receiver) {
@@ -174,19 +156,6 @@ public final class ReliableLinks implements Links {
             peer.due = true;
             due.add(peer);
             askBatchEnd();
-            watch(peer);
-        }
-    }
-
-    /** Ticks the link until it has no more need. With no such link there is no timer. */
-    void watch(Peer peer) {
-        if (!peer.watched) {
-            peer.watched = true;
-            watched.add(peer);
-            if (!ticking) {
-                ticking = true;
-                scheduleTick();
-            }
         }
     }
 
@@ -209,7 +178,7 @@ public final class ReliableLinks implements Links {
     }
 
     private Peer addPeer(long id, long memberAtEpoch) {
-        Peer peer = new Peer(this, loop, membership, id, memberAtEpoch);
+        Peer peer = new Peer(this, ticker, loop, membership, id, memberAtEpoch);
         peers.put(id, peer);
         return peer;
     }
@@ -254,43 +223,6 @@ public final class ReliableLinks implements Links {
         toSelfSpare = messages.array().length <= LARGEST_KEPT_BYTES ? messages : new Out();
     }
 
-    private void scheduleTick() {
-        lastTick = loop.nanoTime();
-        loop.schedule(TICK_NANOS, this::tick);
-    }
-
-    private void tick() {
-        long step = loop.nanoTime() - lastTick;
-        for (int left = watched.size(); left > 0; left--) {
-            Peer peer = watched.remove();
-            if (peer.tick(step)) {
-                watched.add(peer);
-            } else {
-                peer.watched = false;
-            }
-        }
-        ticking = !watched.isEmpty();
-        if (ticking) {
-            scheduleTick();
-        }
-    }
-
-    private void sweepLater() {
-        if (!sweeping) {
-            sweeping = true;
-            loop.schedule(SWEEP_NANOS, this::sweep);
-        }
-    }
-
-    private void sweep() {
-        sweeping = false;
-        for (Peer peer : peers.values()) {
-            if (peer.sweep()) {
-                sweepLater();
-            }
-        }
-    }
-
     private void dropAll() {
         peers.values().forEach(Peer::drop);
         peers.clear();
@@ -299,23 +231,7 @@ public final class ReliableLinks implements Links {
 
     private final class Changes implements Membership.Listener {
         @Override
-        public void joined() {
-            View view = membership.view();
-            patience = Patience.of(view);
-            View.Member me = view.member(self());
-            // A cluster's first nodes have no calls to spare each other, and would all connect to all at once.
-            if (view.isLarge() && view.shards().isPlaced() && me != null && me.isNode()) {
-                List<Peer> others = view.members().stream()
-                        .filter(member -> member.incarnation() < self)
-                        .map(member -> Objects.requireNonNull(peerIfMember(member.incarnation())))
-                        .toList();
-                new Introductions(loop, others.iterator()).step();
-            }
-        }
-
-        @Override
         public void viewChanged(View before, View now) {
-            patience = Patience.of(now);
             for (Peer peer : new ArrayList<>(peers.values())) {
                 if (now.epoch() >= peer.memberAtEpoch && now.member(peer.id) == null) {
                     peers.remove(peer.id);

@@ -7,15 +7,25 @@ package dev.weft.link;
 final class Silence {
     private static final long MILLI = 1_000_000;
 
-    /** Acknowledgements only ride on other frames, so this asks for one. */
-    private static final long PROBE_UNACKNOWLEDGED_NANOS = 250 * MILLI;
+    /** Acknowledgements only ride on other frames, so after this long a probe asks for one. */
+    static final long UNACKNOWLEDGED_NANOS = 250 * MILLI;
+
+    /** Until a probe, when only an answer is awaited. */
+    private static final long UNANSWERED_NANOS = 750 * MILLI;
+
+    /** The most that counts before the first probe. That leaves the peer a whole lease of its caller's 4 s. */
+    static final long LONGEST_UNPROBED_NANOS = 1_500 * MILLI;
 
     private static final long REPEAT_NANOS = 250 * MILLI;
 
     /** By then TCP is backing off, and a new connection would get through sooner. */
     private static final long REPLACE_AFTER_PROBE_NANOS = 750 * MILLI;
 
-    private static final long COMPLAIN_NANOS = 2_000 * MILLI;
+    /** A new connection may be in a slow handshake, which starting again would not help. */
+    private static final long REPLACE_UNPROVEN_NANOS = 3_000 * MILLI;
+
+    /** Among thousands of links some are always in a short outage, and a complaint costs one end its life. */
+    private static final long COMPLAIN_AFTER_PROBE_NANOS = 3_000 * MILLI;
 
     private static final long SURE_NANOS = 1_250 * MILLI;
 
@@ -26,7 +36,7 @@ final class Silence {
      * A host that accepts a connection has a working link, so its process is only slow, as one is that makes hundreds of
      * handshakes with cold code. If it has stopped altogether, the controllers will notice first.
      */
-    private static final long REACHED_ALLOWANCE_NANOS = 6_000 * MILLI;
+    private static final long REACHED_ALLOWANCE_NANOS = 4_750 * MILLI;
 
     private long allowance;
     private long nanos;
@@ -39,7 +49,7 @@ final class Silence {
     private long firstProbe;
     private long owedSince;
     private long lastProbe;
-    private long lastComplaint;
+    private long nextComplaint;
 
     /** Since the present connection was first probed or was opened, whichever is later. */
     private long connectionNanos;
@@ -56,7 +66,7 @@ final class Silence {
         allowance = 0;
         nanos = 0;
         probing = false;
-        lastComplaint = 0;
+        nextComplaint = 0;
         connectionNanos = 0;
     }
 
@@ -72,10 +82,17 @@ final class Silence {
         long step = Math.min(elapsed, LONGEST_STEP_NANOS);
         lastPauseNanos = elapsed - step;
         pausedNanos += lastPauseNanos;
-        nanos += step;
         if (probing) {
+            nanos += step;
             connectionNanos += step;
+        } else {
+            addUnprobed(step);
         }
+    }
+
+    /** Time in which the peer was not asked to speak. */
+    void addUnprobed(long elapsed) {
+        nanos = Math.min(nanos + elapsed, LONGEST_UNPROBED_NANOS);
     }
 
     /** Callers have waited through a pause too. It counts once the peer has had time to answer besides. */
@@ -84,39 +101,48 @@ final class Silence {
         return !probing ? 0 : sure ? nanos + pausedNanos : nanos;
     }
 
-    /** Since the peer has had a reason to speak: a watched message, or else the first probe. */
+    /** Since the peer has had a reason to speak: bytes that did not reach its host, or else the first probe. */
     long overdueNanos() {
         return probing ? nanos - owedSince : 0;
     }
 
-    boolean takeProbe(boolean unacknowledged, Patience patience) {
-        long first = unacknowledged ? PROBE_UNACKNOWLEDGED_NANOS : patience.unansweredNanos;
-        if (nanos < (probing ? lastProbe + REPEAT_NANOS : first)) {
+    boolean isProbing() {
+        return probing;
+    }
+
+    boolean wantsFirstProbe(boolean unacknowledged) {
+        return nanos >= (unacknowledged ? UNACKNOWLEDGED_NANOS : UNANSWERED_NANOS);
+    }
+
+    /** The first probe leaves. {@code undelivered} says that its cause is bytes that did not reach the peer's host. */
+    void beginProbing(boolean undelivered) {
+        probing = true;
+        firstProbe = nanos;
+        lastProbe = nanos;
+        owedSince = undelivered ? nanos - UNACKNOWLEDGED_NANOS : nanos;
+    }
+
+    boolean takeRepeatedProbe() {
+        if (nanos < lastProbe + REPEAT_NANOS) {
             return false;
-        }
-        if (!probing) {
-            probing = true;
-            firstProbe = nanos;
-            owedSince = unacknowledged ? nanos - first : nanos;
         }
         lastProbe = nanos;
         return true;
     }
 
-    boolean wantsNewConnection(boolean proven, Patience patience) {
-        return connectionNanos >= allowance + (proven ? REPLACE_AFTER_PROBE_NANOS : patience.unprovenNanos);
+    boolean wantsNewConnection(boolean proven) {
+        return connectionNanos >= allowance + (proven ? REPLACE_AFTER_PROBE_NANOS : REPLACE_UNPROVEN_NANOS);
     }
 
     void putOffComplaint() {
-        lastComplaint = nanos + COMPLAIN_NANOS - REPEAT_NANOS;
+        nextComplaint = nanos + COMPLAIN_AFTER_PROBE_NANOS;
     }
 
-    boolean takeComplaint(Patience patience) {
-        long due = Math.max(COMPLAIN_NANOS, firstProbe + patience.probedNanos) + allowance;
-        if (!probing || nanos < Math.max(due, lastComplaint + REPEAT_NANOS)) {
+    boolean takeComplaint() {
+        if (nanos < Math.max(firstProbe + COMPLAIN_AFTER_PROBE_NANOS + allowance, nextComplaint)) {
             return false;
         }
-        lastComplaint = nanos;
+        nextComplaint = nanos + REPEAT_NANOS;
         return true;
     }
 }

@@ -16,11 +16,13 @@ import java.util.function.Consumer;
  *       More are allowed, slowly.
  * </ol>
  *
- * It sleeps while no application thread runs.
+ * It looks seldom until it has caught a thread that computes or blocks, and sleeps while no application thread runs.
  */
 final class Watchdog {
     private static final long SLICE_NANOS = 1_500_000;
-    private static final long CALM_TICK_NANOS = 8_000_000;
+    private static final long CALM_TICK_NANOS = 40_000_000;
+    private static final long WARY_TICK_NANOS = 8_000_000;
+    private static final long WARY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long ALERT_TICK_NANOS = 500_000;
     private static final int ALERT_TICKS = 12;
     private static final int QUIET_TICKS_BEFORE_SLEEP = 3;
@@ -43,6 +45,7 @@ final class Watchdog {
     private long ticks;
     private long alertUntilTick;
     private long unjammedAt;
+    private long waryUntilNanos = System.nanoTime();
 
     Watchdog(Scheduler scheduler, LoopLock lock, Consumer<Throwable> onBug) {
         this.lock = lock;
@@ -86,10 +89,12 @@ final class Watchdog {
                 alerted = false;
                 alertUntilTick = ticks + ALERT_TICKS;
             }
-            tickNanos = ticks < alertUntilTick ? ALERT_TICK_NANOS : CALM_TICK_NANOS;
+            long now = System.nanoTime();
+            tickNanos = ticks < alertUntilTick
+                    ? ALERT_TICK_NANOS
+                    : now - waryUntilNanos < 0 ? WARY_TICK_NANOS : CALM_TICK_NANOS;
             boolean busy = worked;
             worked = false;
-            long now = System.nanoTime();
             for (Carrier carrier : scheduler.pool.carriers) {
                 busy |= inspect(carrier, now);
             }
@@ -127,6 +132,9 @@ final class Watchdog {
         }
         OsThread os = Objects.requireNonNull(carrier.os);
         boolean overdue = (stretch & Carrier.OVERDUE) != 0;
+        if (carrier.role != Carrier.Role.LEADER) {
+            waryUntilNanos = now + WARY_NANOS;
+        }
         if ((stretch & Carrier.STUCK) != 0) {
             if (overdue || ticks % TICKS_PER_REMINDER == 0) {
                 carrier.toggle(stretch, Carrier.OVERDUE);

@@ -1,6 +1,9 @@
 package dev.weft.member;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -8,16 +11,14 @@ import java.util.concurrent.locks.LockSupport;
  * It asks for collections, so it runs only where the JVM's options say that they are concurrent.
  */
 public final class HeapKeeper {
-    private static final long LOOK_NANOS = 100_000_000;
+    private static final long SHORTEST_LOOK_NANOS = 50_000_000;
+    private static final long LONGEST_LOOK_NANOS = 1_000_000_000;
     private static final long LEAST_GROWTH_BYTES = 12 << 20;
 
     /** After a cycle it rests this many times as long, since many parked threads make a cycle dear however small they are. */
     private static final int REST_PER_CYCLE = 40;
 
     private static final long LONGEST_REST_NANOS = 12_000_000_000L;
-
-    /** A cycle starts at a random time within this many times the length of the last. */
-    private static final int SPREAD_CYCLES = 20;
 
     /** Growth by this much more ends a rest. */
     private static final long REST_BYTES = 256 << 20;
@@ -42,20 +43,33 @@ public final class HeapKeeper {
             LockSupport.parkNanos(START_LOOK_NANOS);
             live = used() - live > Math.max(START_GROWTH_BYTES, live / 4) ? collect() : live;
         }
-        long cycleNanos = 0;
-        for (long restUntil = System.nanoTime(); ; ) {
-            LockSupport.parkNanos(LOOK_NANOS);
-            live = Math.min(live, used());
-            long start = System.nanoTime();
-            if (used() - live > Math.max(LEAST_GROWTH_BYTES, live) + (start - restUntil < 0 ? REST_BYTES : 0)) {
-                // Nodes under one load fill up together, and would take all of a machine's cores at once.
-                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(1 + SPREAD_CYCLES * cycleNanos));
-                start = System.nanoTime();
-                live = collect();
-                long end = System.nanoTime();
-                cycleNanos = Math.min(LONGEST_REST_NANOS / REST_PER_CYCLE, end - start);
-                restUntil = end + REST_PER_CYCLE * cycleNanos;
+        for (long restNanos = 0; ; ) {
+            awaitGrowth(live, restNanos);
+            long before = collectingNanos();
+            live = collect();
+            restNanos = Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (collectingNanos() - before));
+        }
+    }
+
+    /** It looks again when half of the room that is left should be gone, so an idle process seldom wakes. */
+    private static void awaitGrowth(long liveBytes, long restNanos) {
+        // Nodes under one load fill up together, and would take all of a machine's cores at once.
+        double spread = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
+        long start = System.nanoTime();
+        long live = liveBytes;
+        long before = used();
+        for (long lookNanos = SHORTEST_LOOK_NANOS; ; ) {
+            LockSupport.parkNanos(lookNanos);
+            long used = used();
+            live = Math.min(live, used);
+            boolean resting = System.nanoTime() - start < spread * restNanos;
+            double room = live + spread * (Math.max(LEAST_GROWTH_BYTES, live) + (resting ? REST_BYTES : 0)) - used;
+            if (room <= 0) {
+                return;
             }
+            double untilFullNanos = lookNanos * room / Math.max(1, used - before);
+            lookNanos = Math.clamp((long) (untilFullNanos / 2), SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS);
+            before = used;
         }
     }
 
@@ -63,6 +77,13 @@ public final class HeapKeeper {
     private static long collect() {
         System.gc();
         return used();
+    }
+
+    /** Without the time until the collector noticed each request. */
+    private static long collectingNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum());
     }
 
     private static long used() {

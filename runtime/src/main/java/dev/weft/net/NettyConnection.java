@@ -10,6 +10,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +80,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
             markClosed();
             network.outgoing.onLoopThread(() -> closeChannel(wasUp));
         }
+    }
+
+    @Override
+    public boolean isDelivered() {
+        if (state != State.UP
+                || frames != null
+                || !(channel instanceof EpollSocketChannel socket)
+                || !socket.isActive()) {
+            return false;
+        }
+        // Bytes that could not leave this host are not counted as unacknowledged, but the attempt is timed.
+        EpollTcpInfo tcp = socket.tcpInfo();
+        return tcp.unacked() == 0 && tcp.lastAckRecv() <= tcp.lastDataSent();
     }
 
     boolean isClosed() {

@@ -34,6 +34,11 @@ public interface Network {
             send(out.array(), 0, out.size());
         }
 
+        /** Whether the other host is known to have taken all that was sent. Its process may not have read it. Costs no packet. */
+        default boolean isDelivered() {
+            return false;
+        }
+
         /** The receiver hears nothing more. */
         void close();
     }

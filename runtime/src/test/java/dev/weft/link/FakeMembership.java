@@ -3,8 +3,6 @@ package dev.weft.link;
 import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
-import dev.weft.placement.Placer;
-import dev.weft.placement.ShardMap;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +15,6 @@ final class FakeMembership extends InertMembership {
     long self;
     long wantedEpoch;
     boolean leased = true;
-    ShardMap shards;
 
     private View view;
 
@@ -33,8 +30,6 @@ final class FakeMembership extends InertMembership {
                 new Class<?>[] {View.class},
                 (_, method, args) -> switch (method.getName()) {
                     case "epoch" -> epoch;
-                    case "isLarge" -> members.size() > 32;
-                    case "shards" -> shards;
                     case "members" ->
                         members.keySet().stream()
                                 .map(id -> new Entry(id, members.get(id)))
@@ -44,15 +39,6 @@ final class FakeMembership extends InertMembership {
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
         listeners().forEach(listener -> listener.viewChanged(before, view));
-    }
-
-    /** Joins a cluster that serves once it has {@code firstNodes} nodes, and has one. */
-    void join(int firstNodes) {
-        Placer placer = new Placer(32, firstNodes);
-        placer.joined(1, "node-1", "machine-1", new byte[0]);
-        placer.commit(1);
-        shards = placer.layout();
-        listeners().forEach(Listener::joined);
     }
 
     void expel() {

@@ -32,6 +32,9 @@ final class FakeWorld implements ThreadlessLoop {
     /** Like {@link #cut}, for what the member at this port sends. */
     int mutedPort;
 
+    /** The host of the member at this port takes frames, and the member never reads them. */
+    int deafPort;
+
     /** The moments at which an end has sent: frames of one moment would share a packet. */
     long packets;
 
@@ -129,6 +132,7 @@ final class FakeWorld implements ThreadlessLoop {
         private Network.Receiver receiver;
         private boolean open = true;
         private boolean silent;
+        private int undelivered;
         private long lastArrival;
         private long lastSend = -1;
         private final int port;
@@ -145,8 +149,19 @@ final class FakeWorld implements ThreadlessLoop {
                 packets += lastSend == now ? 0 : 1;
                 lastSend = now;
                 byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
-                transmit(() -> other.receiver.received(new In(copy)));
+                undelivered++;
+                transmit(() -> {
+                    undelivered--;
+                    if (other.port != deafPort) {
+                        other.receiver.received(new In(copy));
+                    }
+                });
             }
+        }
+
+        @Override
+        public boolean isDelivered() {
+            return undelivered == 0;
         }
 
         @Override

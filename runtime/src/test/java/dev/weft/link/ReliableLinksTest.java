@@ -14,10 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReliableLinksTest {
     private static final Map<Long, Address> BOTH = Map.of(1L, new Address("fake", 1), 2L, new Address("fake", 2));
@@ -26,18 +25,15 @@ class ReliableLinksTest {
     private final Side a = new Side(world, 1);
     private final Side b = new Side(world, 2);
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 100})
-    void resetsAndCutsLoseAndDoubleNothing(int members) {
+    @Test
+    void resetsAndCutsLoseAndDoubleNothing() {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             FakeWorld faulty = new FakeWorld(random);
             List<Side> sides = List.of(new Side(faulty, 1), new Side(faulty, 2));
-            sides.forEach(side -> side.joinClusterOf(members));
             for (int step = 0; step < 400; step++) {
                 int size = random.nextInt(60) == 0 ? random.nextInt(600_000) : random.nextInt(200);
                 Side side = sides.get(random.nextInt(2));
-                side.watched = random.nextBoolean();
                 side.send(1 + random.nextInt(2), Lane.values()[random.nextInt(5)], size);
                 switch (random.nextInt(60)) {
                     case 0, 1, 2 -> faulty.resetAll();
@@ -48,7 +44,7 @@ class ReliableLinksTest {
                 }
             }
             faulty.cut = false;
-            faulty.runMillis(members == 2 ? 4_000 : 25_000);
+            faulty.runMillis(4_000);
             for (Side from : sides) {
                 for (Side to : sides) {
                     for (Lane lane : Lane.values()) {
@@ -112,18 +108,17 @@ class ReliableLinksTest {
     }
 
     @Test
-    void silenceIsComplainedOfAfterTwoSeconds() {
+    void silenceIsComplainedOfThreeSecondsAfterTheFirstProbe() {
         a.links.expect(2, 1);
         world.runMillis(10_000);
         assertThat(a.membership.complaints).isEmpty();
-        a.send(2, Lane.THREADS, 1);
-        world.runMillis(110);
         world.cut = true;
-        world.runMillis(1_850);
+        a.send(2, Lane.THREADS, 1);
+        world.runMillis(2_750);
         assertThat(a.membership.complaints).isEmpty();
         assertThat(a.links.silenceNanos(2)).isPositive();
-        world.runMillis(300);
-        assertThat(a.membership.complaints).containsExactly(2L);
+        world.runMillis(600);
+        assertThat(a.membership.complaints).containsOnly(2L);
     }
 
     @Test
@@ -165,22 +160,50 @@ class ReliableLinksTest {
     }
 
     @Test
-    void amongManyMembersACallCostsTwoPacketsAndTwoMoreForEachProbe() {
-        beAmongMany();
+    void callsThatWaitOnAHundredPeersCostSixteenProbesASecond() {
+        Side caller = callerOfAHundred();
         long before = world.packets;
-        a.links.expect(2, 1);
-        a.send(2, Lane.THREADS, 1);
-        world.runMillis(2_900);
-        b.send(1, Lane.THREADS, 1);
-        world.runMillis(5);
-        a.links.expect(2, -1);
-        world.runMillis(5_000);
-        assertThat(world.packets - before).isEqualTo(4);
+        world.runMillis(10_000);
+        assertThat(world.packets - before).isBetween(2 * 150L, 2 * 161L);
+        assertThat(caller.membership.complaints).isEmpty();
+    }
+
+    @Test
+    void aMessageThatIsNotDeliveredIsProbedForOutOfTurn() {
+        Side caller = callerOfAHundred();
+        world.cut = true;
+        IntStream.rangeClosed(2, 101).forEach(peer -> caller.send(peer, Lane.THREADS, 1));
+        world.runMillis(400);
+        for (int peer = 2; peer <= 101; peer++) {
+            assertThat(caller.links.overdueNanos(peer)).isPositive();
+            assertThat(caller.links.silenceNanos(peer)).isLessThan(2_000_000_000L);
+        }
+        world.runMillis(3_000);
+        assertThat(Set.copyOf(caller.membership.complaints)).hasSize(100);
+    }
+
+    @Test
+    void aPeerThatOnlyStopsReadingIsFoundInItsTurn() {
+        Side caller = callerOfAHundred();
+        world.deafPort = 50;
+        for (int i = 0; i < 110; i++) {
+            caller.send(50, Lane.THREADS, 1);
+            world.runMillis(100);
+        }
+        assertThat(caller.membership.complaints).containsOnly(50L);
+    }
+
+    @Test
+    void aLinkThatLosesAWorkingConnectionOpensAnother() {
+        connect();
+        world.resetAll();
+        world.runMillis(1_000);
+        assertThat(world.openConnections()).isOne();
     }
 
     @Test
     void aRoutineProbeIsNotOverdue() {
-        beAmongMany();
+        connect();
         world.delayMillis = 100;
         a.links.expect(2, 1);
         for (int i = 0; i < 1_000; i++) {
@@ -190,9 +213,8 @@ class ReliableLinksTest {
     }
 
     @Test
-    void amongManyMembersALinkThatIsDownForThreeSecondsIsNotComplainedOf() {
-        beAmongMany();
-        a.watched = true;
+    void aLinkThatIsDownForThreeSecondsIsNotComplainedOf() {
+        connect();
         world.cut = true;
         a.send(2, Lane.THREADS, 1);
         world.runMillis(3_200);
@@ -203,7 +225,7 @@ class ReliableLinksTest {
 
     @Test
     void aCallOverALinkThatIsBrokenOneWayMeetsSilenceThoughThePeerSpeaks() {
-        beAmongMany();
+        connect();
         world.mutedPort = 1;
         a.links.expect(2, 1);
         a.send(2, Lane.THREADS, 1);
@@ -220,7 +242,6 @@ class ReliableLinksTest {
     void aPeerThatSpeaksButAcknowledgesNothingIsOverdue() {
         a.send(2, Lane.THREADS, 1);
         world.runMillis(500);
-        a.watched = true;
         world.mutedPort = 1;
         a.send(2, Lane.THREADS, 2);
         for (int i = 0; i < 7; i++) {
@@ -232,35 +253,37 @@ class ReliableLinksTest {
     }
 
     @Test
-    void aNodeThatJoinsALargeClusterConnectsToEveryMemberAFewAtATime() {
-        List<Side> sides =
-                IntStream.rangeClosed(1, 40).mapToObj(id -> new Side(world, id)).toList();
-        sides.forEach(side -> side.joinClusterOf(40));
-        sides.getLast().membership.join(1);
+    void aMemberConnectsAheadToEveryEarlierNodeAFewAtATime() {
+        List<Side> sides = clusterOf(41);
+        sides.get(39).links.connectAhead();
         world.runMillis(5);
         assertThat(world.openConnections()).isEqualTo(4);
         world.runMillis(200);
         assertThat(world.openConnections()).isEqualTo(39);
     }
 
-    @Test
-    void theFirstNodesOfALargeClusterConnectToNobody() {
-        List<Side> sides =
-                IntStream.rangeClosed(1, 40).mapToObj(id -> new Side(world, id)).toList();
-        sides.forEach(side -> side.joinClusterOf(40));
-        sides.getLast().membership.join(50);
-        world.runMillis(200);
-        assertThat(world.openConnections()).isZero();
+    private List<Side> clusterOf(int size) {
+        List<Side> sides = IntStream.rangeClosed(1, size)
+                .mapToObj(id -> new Side(world, id))
+                .toList();
+        sides.forEach(side -> side.joinClusterOf(size));
+        return sides;
     }
 
-    /** Leaves a connection open, and has both sides send unwatched. */
-    private void beAmongMany() {
+    /** Member 1, which has long had a call outstanding to each of the others. */
+    private Side callerOfAHundred() {
+        Side caller = clusterOf(101).getFirst();
+        for (int peer = 2; peer <= 101; peer++) {
+            caller.links.expect(peer, 1);
+            caller.send(peer, Lane.THREADS, 1);
+        }
+        world.runMillis(10_000);
+        return caller;
+    }
+
+    private void connect() {
         a.send(2, Lane.URGENT, 1);
         world.runMillis(1_000);
-        for (Side side : List.of(a, b)) {
-            side.joinClusterOf(100);
-            side.watched = false;
-        }
     }
 
     @Test
@@ -277,7 +300,7 @@ class ReliableLinksTest {
         b.membership.leased = false;
         a.links.expect(2, 1);
         b.links.expect(1, 1);
-        world.runMillis(2_200);
+        world.runMillis(4_000);
         assertThat(a.membership.complaints).contains(2L);
         assertThat(b.membership.complaints).isEmpty();
     }
@@ -357,7 +380,6 @@ class ReliableLinksTest {
         final Map<String, List<Integer>> log = new HashMap<>();
         private final Map<String, List<Integer>> sendLog = new HashMap<>();
         private final Random contents;
-        boolean watched = true;
 
         Side(FakeWorld world, int id) {
             this.id = id;
@@ -373,11 +395,7 @@ class ReliableLinksTest {
             byte[] bytes = new byte[size];
             contents.nextBytes(bytes);
             sent(to, lane).add(Arrays.hashCode(bytes));
-            if (watched) {
-                links.send(to, lane, out -> out.raw(bytes, 0, size));
-            } else {
-                links.sendUnwatched(to, lane, out -> out.raw(bytes, 0, size));
-            }
+            links.send(to, lane, out -> out.raw(bytes, 0, size));
         }
 
         void joinClusterOf(int size) {

@@ -16,14 +16,14 @@ class SilenceTest {
     @Test
     void itCountsThoughOldBytesAreReadBeforeTheFirstTick() {
         silence.reset(PAUSE);
-        assertThat(millisAfter(2_000, Patience.FEW_MEMBERS)).isEqualTo(4_000);
+        assertThat(millisAfter(2_000)).isEqualTo(4_000);
     }
 
     @Test
     void itCountsThoughOldBytesAreReadAfterTheFirstTick() {
         silence.advance(PAUSE);
         silence.reset(TICK);
-        assertThat(millisAfter(2_000, Patience.FEW_MEMBERS)).isEqualTo(4_000);
+        assertThat(millisAfter(2_000)).isEqualTo(4_000);
     }
 
     @Test
@@ -31,21 +31,24 @@ class SilenceTest {
         silence.reset(PAUSE);
         silence.advance(TICK);
         silence.reset(TICK);
-        assertThat(millisAfter(2_000, Patience.FEW_MEMBERS)).isEqualTo(2_000);
+        assertThat(millisAfter(2_000)).isEqualTo(2_000);
     }
 
     @Test
     void itDoesNotCountUntilAProbeHasGoneUnanswered() {
         silence.reset(PAUSE);
-        long probe = NANOSECONDS.toMillis(Patience.MANY_MEMBERS.unansweredNanos);
-        assertThat(millisAfter(probe + 450, Patience.MANY_MEMBERS)).isEqualTo(probe + 450);
-        assertThat(millisAfter(50, Patience.MANY_MEMBERS)).isEqualTo(probe + 500 + 2_000);
+        silence.addUnprobed(Silence.LONGEST_UNPROBED_NANOS);
+        silence.beginProbing(false);
+        assertThat(millisAfter(450)).isEqualTo(1_500 + 450);
+        assertThat(millisAfter(50)).isEqualTo(1_500 + 500 + 2_000);
     }
 
-    private long millisAfter(long millis, Patience patience) {
+    private long millisAfter(long millis) {
         for (long left = MILLISECONDS.toNanos(millis); left > 0; left -= TICK) {
             silence.advance(TICK);
-            silence.takeProbe(false, patience);
+            if (!silence.isProbing() && silence.wantsFirstProbe(false)) {
+                silence.beginProbing(false);
+            }
         }
         return NANOSECONDS.toMillis(silence.probedNanos());
     }

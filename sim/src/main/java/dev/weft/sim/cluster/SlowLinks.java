@@ -60,11 +60,6 @@ public final class SlowLinks implements Links {
     }
 
     @Override
-    public void sendUnwatched(long to, Lane lane, Writable message) {
-        links.sendUnwatched(to, lane, message);
-    }
-
-    @Override
     public long backlog(long peer, Lane lane) {
         return links.backlog(peer, lane);
     }

@@ -69,6 +69,9 @@ public final class Sockets implements Network {
         private @Nullable Receiver receiver;
         private @Nullable End peer;
         private boolean open;
+
+        private long sentPackets;
+        private long acknowledgedPackets;
         private boolean closed;
 
         End(Host remote) {
@@ -128,8 +131,19 @@ public final class Sockets implements Network {
             if (open && to != null && !unsent.isEmpty()) {
                 List<byte[]> frames = unsent;
                 unsent = new ArrayList<>();
-                out.send(() -> to.arrive(() -> to.received(frames)));
+                long packet = ++sentPackets;
+                out.send(() -> {
+                    if (!to.closed && wires.reaches(remote, process.host)) {
+                        acknowledgedPackets = packet;
+                    }
+                    to.arrive(() -> to.received(frames));
+                });
             }
+        }
+
+        @Override
+        public boolean isDelivered() {
+            return open && unsent.isEmpty() && acknowledgedPackets == sentPackets;
         }
 
         private void received(List<byte[]> frames) {

@@ -12,11 +12,21 @@ import dev.weft.wire.Writable;
  * @param watched see {@link Strand#watched}
  * @param contended see {@link Strand#contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
+ * @param reports see {@link HeadReports.Trail#count}
+ * @param awayMillis see {@link HeadReports.Trail#awayMillis}
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls
  */
 record Baggage(
-        boolean interrupted, boolean loading, boolean watched, int contended, long[] raised, Deps deps, long[] anchors)
+        boolean interrupted,
+        boolean loading,
+        boolean watched,
+        int contended,
+        long[] raised,
+        int reports,
+        int awayMillis,
+        Deps deps,
+        long[] anchors)
         implements Writable {
     static final long[] NONE = {};
 
@@ -28,6 +38,8 @@ record Baggage(
                 (flags & 4) != 0,
                 flags >>> 3,
                 readNumbers(in),
+                in.count(),
+                in.count(),
                 Deps.read(in),
                 readNumbers(in));
     }
@@ -36,7 +48,7 @@ record Baggage(
     public void write(Out out) {
         out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (watched ? 4 : 0) | (contended << 3));
         writeNumbers(out, raised);
-        deps.write(out);
+        deps.write(out.varint(reports).varint(awayMillis));
         writeNumbers(out, anchors);
     }
 

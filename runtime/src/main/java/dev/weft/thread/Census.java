@@ -48,7 +48,7 @@ public final class Census implements Witness {
             case Query.Queues _ -> queues(site, answer);
             case Query.Measure _ -> answerWith(site.meters.read(), answer);
             case Query.Interrupt(ThreadId thread) -> {
-                var _ = site.interrupts.send(thread).thenRun(() -> answerWith(thread, answer));
+                var _ = site.interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
             }
         }
         return true;

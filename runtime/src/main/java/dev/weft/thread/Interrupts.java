@@ -1,91 +1,116 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
-import dev.weft.link.Links;
+import dev.weft.link.Links.Lane;
+import dev.weft.loop.Loop;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Interrupt;
+import dev.weft.thread.Message.Interrupt.Leg;
 import dev.weft.thread.Message.Raised;
-import java.util.ArrayDeque;
+import dev.weft.thread.Message.Redirect;
+import dev.weft.thread.Message.Report;
+import dev.weft.thread.Message.Retract;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gets each interrupt to its thread's head, to be raised there once.
+ * Gets each interrupt to its thread's head, to be raised there once. No step costs more in a larger cluster.
  *
  * <ul>
  *   <li>Only the member that has the head raises, and the head carries each sender's newest number raised. So any number
  *       of copies may be sent. One that is overtaken by a later interrupt of the same sender merges with it, which is
  *       right because neither call has returned.
- *   <li>The first copy goes to the origin and follows the outstanding calls. Each member on the way keeps it, and looks
- *       at it when the head comes back, before the next instruction.
- *   <li>In a small cluster every node gets a copy at once, which reaches a head that stays put in one hop.
- *   <li>The chain stalls behind a paused member, so an interrupt that is not acknowledged soon goes to every member.
+ *   <li>The first copy goes to the thread's first tracker, and from there to the member of the newest {@linkplain
+ *       HeadReports report}. If there is no report, or the thread has left that member, it goes to the origin.
+ *   <li>A member that the head will come back to keeps its copy, looks at it on that return before the next instruction,
+ *       and sends another after the head. A copy that has reached the origin is therefore never lost.
+ *   <li>Any of those members may be paused or cut off, so a sender that has no answer soon <em>searches</em>. It asks the
+ *       origin and every candidate for a tracker. One that has a report, or gets one soon, sends copies to the whole
+ *       chain in it, and tells the sender, which may be the only one that can reach the head.
  * </ul>
  */
 final class Interrupts {
-    /** Up to this many, a copy for each costs no more than following a long chain does. */
-    private static final int FEW_MEMBERS = 16;
+    private static final long SEARCH_AFTER_NANOS = 40 * Limits.MILLI;
 
-    private static final long BROADCAST_AFTER_NANOS = 40 * Limits.MILLI;
-    private static final long BROADCAST_EVERY_NANOS = 10 * Limits.MILLI;
+    /** TCP resends a lost last packet after 200 ms, but at once if a later one arrives. So a search is repeated. */
+    private static final long SEARCH_AGAIN_NANOS = 60 * Limits.MILLI;
 
-    /** A round costs a packet for each member, so in a large cluster more interrupts share each. */
-    private static final long GAP_FOR_EACH_MEMBER_NANOS = Limits.MILLI / 10;
+    /** A head that is on the move reports several times in this. */
+    private static final long KEEP_NANOS = 400 * Limits.MILLI;
 
-    /** TCP resends a lost last packet after 200 ms, but at once if a later one arrives. So a broadcast is repeated. */
-    private static final int BROADCASTS = 3;
+    /** An interrupt of this member's that has not been acknowledged. */
+    private static final class Sent {
+        final Interrupt interrupt;
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        Loop.@Nullable Timer nextSearch;
 
-    /** Copies sent in one round for each 10 ms of its gap, to all members together: overload must not feed itself. */
-    private static final int BROADCAST_COPIES = 8_192;
+        /** From the first search on, the origin owes an answer. */
+        boolean searched;
 
-    private static final long BROADCAST_BACKLOG_BYTES = 256 * 1024;
-
-    /** Longer than a call can be in flight. */
-    private static final long STRAY_NANOS = 6_000 * Limits.MILLI;
-
-    private record Sent(Interrupt interrupt, long atNanos, int broadcasts, CompletableFuture<Void> done) {}
-
-    private record Strays(long atNanos, List<Interrupt> interrupts) {}
-
-    private final Site site;
-    private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
-    private final ArrayDeque<Sent> notBroadcast = new ArrayDeque<>();
-
-    /** Broadcast copies for threads that are not here, but may be on their way. Oldest first. */
-    private final LinkedHashMap<ThreadId, Strays> strays = new LinkedHashMap<>();
-
-    private long lastNumber;
-
-    Interrupts(Site site) {
-        this.site = site;
+        Sent(Interrupt interrupt) {
+            this.interrupt = interrupt;
+        }
     }
 
-    /** The future completes once the interrupt is raised, or the thread has ended or failed. */
-    CompletableFuture<Void> send(ThreadId thread) {
-        Sent sent = new Sent(
-                new Interrupt(thread, site.self, ++lastNumber), site.loop.nanoTime(), 0, new CompletableFuture<>());
-        if (site.view().isFenced(thread.origin())) {
+    /** The member that made a report. */
+    private record Place(long member, Report report) {}
+
+    private record Searches(long atNanos, List<Interrupt> interrupts) {}
+
+    final HeadReports reports;
+
+    private final long self;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Map<ThreadId, Strand> strands;
+    private final Runnable onRaise;
+    private final Trackers trackers;
+    private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
+
+    /** As a tracker: each thread's newest report. */
+    private final Map<ThreadId, Place> places = new HashMap<>();
+
+    /** As a candidate: recent searches, which a report or the head itself may yet meet. Oldest first. */
+    private final LinkedHashMap<ThreadId, Searches> searches = new LinkedHashMap<>();
+
+    private View view;
+    private long lastNumber;
+
+    Interrupts(long self, View view, Loop loop, Messenger messenger, Map<ThreadId, Strand> strands, Runnable onRaise) {
+        this.self = self;
+        this.view = view;
+        this.loop = loop;
+        this.messenger = messenger;
+        this.strands = strands;
+        this.onRaise = onRaise;
+        this.trackers = new Trackers(view);
+        this.reports = new HeadReports(self, loop, messenger, trackers);
+    }
+
+    // The sender
+
+    /**
+     * The future completes once the interrupt is raised, or the thread has ended or failed.
+     *
+     * @param deps the sender's unsaved records, which the thread inherits
+     */
+    CompletableFuture<Void> send(ThreadId thread, Deps deps) {
+        Sent sent = new Sent(new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER));
+        if (view.isFenced(thread.origin())) {
             sent.done.complete(null);
             return sent.done;
         }
         unacknowledged.put(lastNumber, sent);
-        site.expect(thread.origin(), 1);
-        if (notBroadcast.isEmpty()) {
-            site.loop.schedule(BROADCAST_AFTER_NANOS, this::broadcast);
-        }
-        notBroadcast.add(sent);
-        site.send(thread.origin(), sent.interrupt);
-        if (site.view().members().size() <= FEW_MEMBERS) {
-            for (View.Member member : site.view().members()) {
-                if (member.isNode() && member.incarnation() != thread.origin()) {
-                    site.send(member.incarnation(), sent.interrupt);
-                }
-            }
+        if (!endsHere(sent.interrupt)) {
+            messenger.send(trackers.first(thread), Lane.URGENT, sent.interrupt);
+            sent.nextSearch = loop.schedule(SEARCH_AFTER_NANOS, () -> search(sent));
         }
         return sent.done;
     }
@@ -95,51 +120,120 @@ final class Interrupts {
      * {@code Thread.interrupt()} has returned, so the head must not come back and go on without it.
      */
     void follow(Strand strand) {
-        var _ = send(strand.id); // nobody waits for it
-        offer(strand, new Interrupt(strand.id, site.self, lastNumber));
+        var _ = send(strand.id, Deps.NONE); // nobody waits for it
+        chase(strand, new Interrupt(strand.id, self, lastNumber, Deps.NONE, Leg.TO_CHAIN));
     }
 
-    void receive(Interrupt interrupt, boolean broadcast) {
-        Strand strand = site.strands.get(interrupt.thread());
-        if (strand != null) {
-            offer(strand, interrupt);
-        } else if (interrupt.thread().origin() == site.self) {
-            acknowledge(interrupt);
-        } else if (broadcast) {
-            keepStray(interrupt);
+    private void search(Sent sent) {
+        ThreadId thread = sent.interrupt.thread();
+        sent.nextSearch = sent.searched ? null : loop.schedule(SEARCH_AGAIN_NANOS, () -> search(sent));
+        if (!sent.searched) {
+            sent.searched = true;
+            messenger.expect(thread.origin(), 1);
+        }
+        messenger.send(thread.origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
+        Interrupt copy = sent.interrupt.on(Leg.SEARCH);
+        trackers.candidates(thread).forEach((long candidate) -> messenger.send(candidate, Lane.URGENT, copy));
+    }
+
+    void redirected(Redirect redirect) {
+        Sent sent = unacknowledged.get(redirect.number());
+        if (sent != null) {
+            messenger.send(redirect.member(), Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
         }
     }
 
-    private void offer(Strand strand, Interrupt interrupt) {
-        if (strand.death != null) {
-            acknowledge(interrupt);
-        } else if (strand.head) {
+    void acknowledged(long number) {
+        Sent sent = unacknowledged.remove(number);
+        if (sent != null) {
+            if (sent.nextSearch != null) {
+                sent.nextSearch.cancel();
+            }
+            if (sent.searched) {
+                messenger.expect(sent.interrupt.thread().origin(), -1);
+            }
+            sent.done.complete(null);
+        }
+    }
+
+    // The way to the head
+
+    void receive(Interrupt interrupt) {
+        if (endsHere(interrupt)) {
+            return;
+        }
+        ThreadId thread = interrupt.thread();
+        Place place = places.get(thread);
+        if (interrupt.leg() == Leg.TO_TRACKER && place != null) {
+            messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+            return;
+        }
+        if (interrupt.leg() == Leg.SEARCH) {
+            keep(interrupt);
+            if (place != null) {
+                spread(interrupt, place);
+            }
+        }
+        Strand strand = strands.get(thread);
+        if (strand != null && strand.outcall != null) {
+            chase(strand, interrupt);
+        } else if (interrupt.leg() == Leg.TO_TRACKER || interrupt.leg() == Leg.TO_HEAD) {
+            messenger.send(thread.origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+        }
+    }
+
+    /** Raises or acknowledges the interrupt if this member has the head, or knows that the thread is over. */
+    private boolean endsHere(Interrupt interrupt) {
+        Strand strand = strands.get(interrupt.thread());
+        if (strand == null ? interrupt.thread().origin() != self : !strand.head && strand.death == null) {
+            return false;
+        }
+        if (strand != null && strand.death == null) {
             raise(strand, interrupt);
-        } else if (strand.pending == null || !strand.pending.contains(interrupt)) {
-            if (strand.pending == null) {
-                strand.pending = new ArrayList<>(1);
-            }
-            strand.pending.add(interrupt);
-            if (strand.outcall != null) {
-                site.send(strand.outcall.target, interrupt);
+        }
+        messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+        return true;
+    }
+
+    /** The copy takes the call's own lane, so it cannot overtake the head. */
+    private void chase(Strand strand, Interrupt interrupt) {
+        if (strand.pending == null) {
+            strand.pending = new ArrayList<>(1);
+        }
+        if (addIfNew(strand.pending, interrupt) && strand.outcall != null) {
+            messenger.send(strand.outcall.target, Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
+        }
+    }
+
+    private static boolean addIfNew(List<Interrupt> copies, Interrupt interrupt) {
+        for (Interrupt copy : copies) {
+            if (copy.sender() == interrupt.sender() && copy.number() == interrupt.number()) {
+                return false;
             }
         }
+        return copies.add(interrupt);
     }
 
     /** The head has come to this member, or the thread has died. */
     void arrived(Strand strand) {
+        if (strand.death != null) {
+            reports.left(strand);
+        }
         List<Interrupt> kept = strand.pending;
         if (kept != null) {
             strand.pending = null;
-            kept.forEach(interrupt -> offer(strand, interrupt));
+            kept.forEach(this::endsHere);
         }
-        Strays waiting = strays.isEmpty() ? null : strays.remove(strand.id);
+        forgetOldSearches();
+        Searches waiting = searches.isEmpty() ? null : searches.remove(strand.id);
         if (waiting != null) {
-            waiting.interrupts.forEach(interrupt -> offer(strand, interrupt));
+            waiting.interrupts.forEach(this::endsHere);
         }
     }
 
     private void raise(Strand strand, Interrupt interrupt) {
+        // This comes before the status, which the thread may act on at once. An interrupt that merges counts too.
+        strand.inherited = strand.inherited.union(interrupt.deps());
         long[] raised = strand.raised;
         int at = 0;
         while (at < raised.length && raised[at] != interrupt.sender()) {
@@ -151,69 +245,74 @@ final class Interrupts {
             raised[at + 1] = interrupt.number();
             strand.raised = raised;
             strand.raise();
-            site.meters.interrupted();
-        }
-        acknowledge(interrupt);
-    }
-
-    private void acknowledge(Interrupt interrupt) {
-        site.send(interrupt.sender(), Links.Lane.URGENT, new Raised(interrupt.number()));
-    }
-
-    void acknowledged(long number) {
-        Sent sent = unacknowledged.remove(number);
-        if (sent != null) {
-            site.expect(sent.interrupt.thread().origin(), -1);
-            sent.done.complete(null);
+            onRaise.run();
         }
     }
 
-    private void broadcast() {
-        long now = site.loop.nanoTime();
-        long gap = Math.clamp(
-                site.view().members().size() * GAP_FOR_EACH_MEMBER_NANOS, BROADCAST_EVERY_NANOS, BROADCAST_AFTER_NANOS);
-        long mostCopies = BROADCAST_COPIES * gap / BROADCAST_EVERY_NANOS;
-        int copies = 0;
-        for (int left = notBroadcast.size(); left > 0 && copies < mostCopies; left--) {
-            Sent oldest = notBroadcast.element();
-            if (!oldest.done.isDone()) {
-                // Where rounds are far apart, one that goes anyway takes the younger interrupts too.
-                boolean rides = copies > 0 && site.view().isLarge();
-                if (now - oldest.atNanos < BROADCAST_AFTER_NANOS && !rides) {
-                    break;
-                }
-                for (View.Member member : site.view().members()) {
-                    if (site.links.backlog(member.incarnation(), Links.Lane.URGENT) < BROADCAST_BACKLOG_BYTES) {
-                        site.send(member.incarnation(), Links.Lane.URGENT, oldest.interrupt);
-                    }
-                    copies++;
-                }
-                if (oldest.broadcasts + 1 < BROADCASTS) {
-                    notBroadcast.add(new Sent(oldest.interrupt, now, oldest.broadcasts + 1, oldest.done));
-                }
-            }
-            notBroadcast.remove();
+    // The tracker
+
+    void reported(long from, Report report) {
+        Place older = places.get(report.thread());
+        if (older != null && older.report.number() - report.number() > 0) {
+            return;
         }
-        if (!notBroadcast.isEmpty()) {
-            site.loop.schedule(copies == 0 ? BROADCAST_EVERY_NANOS : gap, this::broadcast);
+        Place place = new Place(from, report);
+        places.put(report.thread(), place);
+        forgetOldSearches();
+        Searches waiting = searches.get(report.thread());
+        if (waiting != null) {
+            waiting.interrupts.forEach(interrupt -> spread(interrupt, place));
         }
     }
 
-    private void keepStray(Interrupt interrupt) {
-        long now = site.loop.nanoTime();
-        while (!strays.isEmpty() && now - strays.firstEntry().getValue().atNanos > STRAY_NANOS) {
-            strays.pollFirstEntry();
+    void retracted(Retract retract) {
+        long[] triples = retract.triples();
+        for (int i = 0; i < triples.length; i += 3) {
+            long number = triples[i + 2];
+            places.computeIfPresent(
+                    new ThreadId(triples[i], triples[i + 1]),
+                    (_, place) -> place.report.number() == number ? null : place);
         }
-        Strays earlier = strays.remove(interrupt.thread());
+    }
+
+    /** A head that has moved on since its report is at one of that chain's members, or in a call from one. */
+    private void spread(Interrupt interrupt, Place place) {
+        Interrupt copy = interrupt.on(Leg.TO_CHAIN);
+        messenger.send(place.member, Lane.URGENT, copy);
+        for (long caller : place.report.callers()) {
+            messenger.send(caller, Lane.URGENT, copy);
+        }
+        messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), place.member));
+    }
+
+    private void keep(Interrupt interrupt) {
+        forgetOldSearches();
+        Searches earlier = searches.remove(interrupt.thread());
         List<Interrupt> interrupts = earlier == null ? new ArrayList<>(1) : earlier.interrupts;
-        interrupts.add(interrupt);
-        strays.put(interrupt.thread(), new Strays(now, interrupts));
+        // A sender's newest stands for its others, so a thread that is interrupted without end has a short list.
+        interrupts.removeIf(kept -> kept.sender() == interrupt.sender() && kept.number() < interrupt.number());
+        addIfNew(interrupts, interrupt);
+        searches.put(interrupt.thread(), new Searches(loop.nanoTime(), interrupts));
     }
 
-    /** A thread does not outlive its origin, but it can still succeed there after the eviction, until that is fenced. */
-    void viewChanged() {
+    private void forgetOldSearches() {
+        while (!searches.isEmpty() && loop.nanoTime() - searches.firstEntry().getValue().atNanos > KEEP_NANOS) {
+            searches.pollFirstEntry();
+        }
+    }
+
+    // Membership
+
+    void viewChanged(View now) {
+        view = now;
+        if (trackers.viewChanged(now)) {
+            places.values().removeIf(place -> now.member(place.member) == null);
+            reports.nodesChanged(strands.values());
+        }
+        // A thread does not outlive its origin, but it can still succeed there after the eviction, until that is
+        // fenced.
         for (Sent sent : List.copyOf(unacknowledged.values())) {
-            if (site.view().isFenced(sent.interrupt.thread().origin())) {
+            if (now.isFenced(sent.interrupt.thread().origin())) {
                 acknowledged(sent.interrupt.number());
             }
         }
@@ -222,7 +321,7 @@ final class Interrupts {
     /** An interrupter that is cut off cannot know what became of its interrupt, and is told so. */
     void expelled(String reason) {
         for (Sent sent : unacknowledged.values()) {
-            if (sent.interrupt.thread().origin() == site.self) {
+            if (sent.interrupt.thread().origin() == self) {
                 sent.done.complete(null);
             } else {
                 sent.done.completeExceptionally(new ThreadFailedError(reason));

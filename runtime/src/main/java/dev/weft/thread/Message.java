@@ -23,7 +23,9 @@ sealed interface Message extends Writable {
                         Ref.read(in),
                         in.bytes());
             case 1 -> new Return(ThreadId.read(in), Baggage.read(in), Reply.read(in));
-            case 2 -> new Interrupt(ThreadId.read(in), in.varint(), in.varint());
+            case 2 ->
+                new Interrupt(
+                        ThreadId.read(in), in.varint(), in.varint(), Deps.read(in), Interrupt.Leg.values()[in.u8()]);
             case 3 -> new Raised(in.varint());
             case 4 -> new Dead(ThreadId.read(in), in.bool(), in.string());
             case 5 -> new Stopped(ThreadId.read(in), in.bool());
@@ -42,6 +44,9 @@ sealed interface Message extends Writable {
             case 29 -> new Doubt(ThreadId.read(in), in.varint(), in.count());
             case 30 -> new Chase(ThreadId.read(in));
             case 31 -> new Troubled();
+            case 40 -> new Report(ThreadId.read(in), in.count(), Baggage.readNumbers(in));
+            case 41 -> new Retract(Baggage.readNumbers(in));
+            case 42 -> new Redirect(in.varint(), in.varint());
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -118,12 +123,50 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** One copy of an interrupt. A sender's numbers rise. */
-    record Interrupt(ThreadId thread, long sender, long number) implements Message {
+    /** One copy of an interrupt, with its sender's unsaved records. A sender's numbers rise. */
+    record Interrupt(ThreadId thread, long sender, long number, Deps deps, Leg leg) implements Message {
+        /** Why the receiver gets it; see {@link Interrupts}. The order is part of the wire format. */
+        enum Leg {
+            TO_TRACKER,
+            TO_HEAD,
+            TO_CHAIN,
+            SEARCH
+        }
+
+        Interrupt on(Leg next) {
+            return new Interrupt(thread, sender, number, deps, next);
+        }
+
         @Override
         public void write(Out out) {
             thread.write(out.u8(2));
-            out.varint(sender).varint(number);
+            deps.write(out.varint(sender).varint(number));
+            out.u8(leg.ordinal());
+        }
+    }
+
+    /** To a tracker: the head is with the sender, in a call from these members. A thread's numbers rise. */
+    record Report(ThreadId thread, int number, long[] callers) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(40));
+            Baggage.writeNumbers(out.varint(number), callers);
+        }
+    }
+
+    /** To a tracker: reports that no longer hold, each as its thread's origin and number, and its own number. */
+    record Retract(long[] triples) implements Message {
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(41), triples);
+        }
+    }
+
+    /** From a tracker to an interrupt's sender: the head was last reported by that member. */
+    record Redirect(long number, long member) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(42).varint(number).varint(member);
         }
     }
 

@@ -100,7 +100,13 @@ final class Origin {
         Throwable thrown = null;
         try {
             begin(strand);
-            value = task.call();
+            try {
+                value = task.call();
+            } finally {
+                if (strand.death == null && strand.inherit()) {
+                    strand.resume(); // it fails if its interrupter's writes are lost
+                }
+            }
         } catch (Throwable e) {
             thrown = e;
         }

@@ -65,11 +65,23 @@ final class OtherThreads {
     }
 
     void interrupt(ThreadId thread) {
-        loop.hurry(Thread.currentThread()); // it may have to wait for saves first
-        beforeActingOnAnother();
+        Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.strand()) : Deps.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
-        awaitAnswer(current.await(site -> site.interrupts.send(thread)));
+        awaitAnswer(current.await(site -> site.interrupts.send(thread, unsaved)));
+    }
+
+    /** All that the strand may have seen of records that are not saved yet. A dead thread has no effect on others. */
+    private Deps unsavedOf(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null) {
+            strand.site.loans.awaitStamp(strand, frame.cell);
+        }
+        try (var _ = loop.lock()) {
+            strand.checkAlive();
+            Deps seen = strand.deps.union(strand.inherited);
+            return (frame == null ? seen : seen.union(frame.cell.seen)).filter(strand.site.ledger.unsaved);
+        }
     }
 
     boolean isAlive(ThreadId thread) {

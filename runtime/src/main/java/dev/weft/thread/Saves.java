@@ -101,6 +101,7 @@ final class Saves {
     }
 
     private void write(Strand strand, Cell cell, byte @Nullable [] state) {
+        strand.inherit();
         strand.await(new Write(strand, cell, state));
     }
 

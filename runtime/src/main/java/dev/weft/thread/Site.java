@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * One incarnation's threads and objects, and the parts that act on them. An expelled member starts a new site; the old
  * one's threads unwind against the old one, which says nothing more to anyone.
  */
-final class Site {
+final class Site implements Messenger {
     final ThreadRuntime runtime;
     final Loop loop;
     final Links links;
@@ -55,7 +55,7 @@ final class Site {
     final Operations operations = new Operations(this);
     final Monitors monitors = new Monitors(this);
     final Saves saves = new Saves(this);
-    final Interrupts interrupts = new Interrupts(this);
+    final Interrupts interrupts;
     final Fence fence = new Fence(this);
     final Rollbacks rollbacks = new Rollbacks(this);
     final Origin origin;
@@ -88,6 +88,7 @@ final class Site {
         this.self = membership.self();
         this.origin = new Origin(this);
         this.meters = new Meters(this);
+        this.interrupts = new Interrupts(self, view(), loop, this, strands, meters::interrupted);
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
@@ -157,7 +158,8 @@ final class Site {
         send(to, Links.Lane.THREADS, message);
     }
 
-    void send(long to, Links.Lane lane, Message message) {
+    @Override
+    public void send(long to, Links.Lane lane, Message message) {
         if (expelled != null) {
             return;
         }
@@ -165,17 +167,19 @@ final class Site {
             // The caller watches the link of an outstanding call, and a late interrupt is sent by other ways.
             case Call _, Return _, Chase _, Doubt _, Underway _, Troubled _, Interrupt _, Overloaded _ ->
                 links.sendUnwatched(to, lane, message);
+            case Message.Report _, Message.Retract _, Message.Redirect _ -> links.sendUnwatched(to, lane, message);
             default -> links.send(to, lane, message);
         }
     }
 
-    void expect(long peer, int change) {
+    @Override
+    public void expect(long peer, int change) {
         if (expelled == null) {
             links.expect(peer, change);
         }
     }
 
-    void receive(long from, Message message, boolean broadcast) {
+    void receive(long from, Message message) {
         switch (message) {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
@@ -189,7 +193,10 @@ final class Site {
             }
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
-            case Interrupt interrupt -> interrupts.receive(interrupt, broadcast);
+            case Interrupt interrupt -> interrupts.receive(interrupt);
+            case Message.Report report -> interrupts.reported(from, report);
+            case Message.Retract retract -> interrupts.retracted(retract);
+            case Message.Redirect redirect -> interrupts.redirected(redirect);
             case Raised raised -> interrupts.acknowledged(raised.number());
             case Dead dead -> fence.told(from, dead);
             case Stopped stopped -> fence.confirmed(from, stopped);
@@ -225,13 +232,13 @@ final class Site {
     }
 
     void viewChanged(View before, View now) {
+        interrupts.viewChanged(now);
         ledger.viewChanged();
         causality.viewChanged(now);
         cells.viewChanged(before.shards(), now.shards());
         fence.viewChanged(now);
         loans.viewChanged();
         exports.viewChanged();
-        interrupts.viewChanged();
         joins.viewChanged();
         wakeStalled();
     }

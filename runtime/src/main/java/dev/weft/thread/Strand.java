@@ -155,6 +155,11 @@ final class Strand implements Loop.Gate {
     @Nullable
     List<Message.Interrupt> pending;
 
+    /** The unsaved records that interrupts have brought, until {@link #inherit}. */
+    volatile Deps inherited = Deps.NONE;
+
+    final HeadReports.Trail trail = new HeadReports.Trail();
+
     volatile @Nullable Death death;
 
     /** The cell whose code the strand may be running: that of its innermost frame, unless it is blocked or saves another. */
@@ -343,14 +348,32 @@ final class Strand implements Loop.Gate {
         return left <= 0;
     }
 
+    /**
+     * Makes its interrupters' unsaved records its own, before it writes, leaves this member or ends. Until then they hold
+     * up nothing, so the interrupt has its effects at once. Returns whether there were any.
+     */
+    boolean inherit() {
+        if (inherited.isEmpty()) {
+            return false;
+        }
+        try (var _ = site.loop.lock()) {
+            deps = deps.union(inherited);
+            inherited = Deps.NONE;
+            return true;
+        }
+    }
+
     /** The head leaves this member. */
     Baggage depart() {
         head = false;
+        inherit();
+        site.interrupts.reports.left(this);
         if (pins > 0 || anchors.length > 0) {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        Baggage baggage = new Baggage(clearInterrupt(), loading, watched, contended, raised, deps, anchors);
+        Baggage baggage = new Baggage(
+                clearInterrupt(), loading, watched, contended, raised, trail.count, trail.awayMillis, deps, anchors);
         watched = false;
         return baggage;
     }
@@ -371,6 +394,7 @@ final class Strand implements Loop.Gate {
             raise();
         }
         site.interrupts.arrived(this);
+        site.interrupts.reports.arrived(this, baggage.reports(), baggage.awayMillis());
         wake();
     }
 

@@ -58,11 +58,8 @@ public final class ThreadRuntime implements Threads {
         this.holds = new Holds(this, loop);
         this.others = new OtherThreads(this, current, loop);
         this.application = application.apply(this);
-        links.handle(
-                Links.Lane.THREADS,
-                (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in), false)));
-        links.handle(
-                Links.Lane.URGENT, (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in), true)));
+        links.handle(Links.Lane.THREADS, (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in))));
+        links.handle(Links.Lane.URGENT, (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in))));
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

@@ -10,7 +10,6 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Return;
-import dev.weft.thread.Message.TellSaved;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,16 +22,16 @@ class InheritedWritesTest {
     private static final ThreadId TARGET = new ThreadId(PEER, 2);
 
     @Test
-    void anInterruptFromAConstantObjectDoesNotWaitForTheVisitorsWrite() throws Exception {
+    void anInterruptFromAConstantObjectDoesNotCarryTheVisitorsWrite() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.constant = true;
             visitThenInterrupt(node, _ -> 0);
-            assertThat(((Interrupt) node.next(Interrupt.class)).thread()).isEqualTo(TARGET);
+            assertThat(carriesTheWrite(node)).isFalse();
         }
     }
 
     @Test
-    void itWaitsIfTheVisitorTookTheMonitor() throws Exception {
+    void itDoesIfTheVisitorTookTheMonitor() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.constant = true;
             visitThenInterrupt(node, _ -> {
@@ -40,22 +39,22 @@ class InheritedWritesTest {
                 node.threads.exit(COUNTER);
                 return 0;
             });
-            assertSentOnlyOnceSaved(node);
+            assertThat(carriesTheWrite(node)).isTrue();
         }
     }
 
     @Test
-    void itWaitsIfTheObjectCanChange() throws Exception {
+    void itDoesIfTheObjectCanChange() throws Exception {
         try (LoneNode node = new LoneNode()) {
             visitThenInterrupt(node, _ -> 0);
-            assertSentOnlyOnceSaved(node);
+            assertThat(carriesTheWrite(node)).isTrue();
         }
     }
 
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
         ended(node.call());
         node.method = visit;
-        Baggage baggage = new Baggage(false, false, false, 0, Baggage.NONE, Deps.of(0, UNSAVED), Baggage.NONE);
+        Baggage baggage = new Baggage(false, false, false, 0, Baggage.NONE, 0, 0, Deps.of(0, UNSAVED), Baggage.NONE);
         node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
         Deps carriedOn = ((Return) node.next(Return.class)).baggage().deps();
         assertThat(carriedOn.any((_, stamp) -> stamp == UNSAVED)).isTrue();
@@ -67,10 +66,10 @@ class InheritedWritesTest {
         node.call();
     }
 
-    private static void assertSentOnlyOnceSaved(LoneNode node) throws InterruptedException {
-        node.awaitTicks(3);
-        assertThat(node.hasSent(Interrupt.class)).isFalse();
-        node.hear(new TellSaved(new long[] {0, UNSAVED}));
-        assertThat(((Interrupt) node.next(Interrupt.class)).thread()).isEqualTo(TARGET);
+    /** The write is never saved, so an interrupt that waited for it would not come. */
+    private static boolean carriesTheWrite(LoneNode node) throws InterruptedException {
+        Interrupt interrupt = (Interrupt) node.next(Interrupt.class);
+        assertThat(interrupt.thread()).isEqualTo(TARGET);
+        return interrupt.deps().any((_, stamp) -> stamp == UNSAVED);
     }
 }

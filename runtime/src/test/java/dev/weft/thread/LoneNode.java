@@ -288,7 +288,7 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. It times a call that is delayed. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage = new Baggage(false, false, delayMillis > 0, 0, Baggage.NONE, Deps.NONE, Baggage.NONE);
+        Baggage baggage = new Baggage(false, false, delayMillis > 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
@@ -300,7 +300,7 @@ final class LoneNode implements AutoCloseable {
 
     void hear(Message message) {
         try (var _ = loop.lock()) {
-            site.receive(PEER, message, false);
+            site.receive(PEER, message);
         }
     }
 

@@ -13,7 +13,7 @@ final class AppOption {
             names = "--app",
             required = true,
             paramLabel = "APP.jar",
-            description = "The application's jar. Repeat it for each library that the application needs.")
+            description = "The application's jar, or a folder of jars or classes. Repeat it for each library.")
     List<Path> jars = new ArrayList<>();
 
     AppCode load() {

@@ -5,6 +5,7 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
+import dev.weft.weave.ClassPath;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -132,7 +133,8 @@ final class ClusterFolder {
      * Keeps a copy, so that a restarted node runs the same code as the others, whatever was rebuilt meanwhile. It goes
      * beside the earlier ones, which running nodes still read, and counts once the returned roster is written.
      */
-    Roster installApp(Roster roster, List<Path> jars) throws IOException {
+    Roster installApp(Roster roster, List<Path> app) throws IOException {
+        List<Path> jars = ClassPath.ofApplication(app).parts();
         Roster next = roster.withNextApp();
         Path copy = appFolder(next.appVersion());
         Folders.delete(copy);

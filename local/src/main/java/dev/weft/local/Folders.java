@@ -3,6 +3,7 @@ package dev.weft.local;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -27,9 +28,9 @@ public final class Folders {
         }
     }
 
-    /** Copies a file, or a folder with all that it holds, to a path that does not exist. */
+    /** Copies a file, or a folder with all that it holds or links to, to a path that does not exist. */
     public static void copy(Path from, Path to) {
-        try (Stream<Path> paths = Files.walk(from.toRealPath())) {
+        try (Stream<Path> paths = Files.walk(from.toRealPath(), FileVisitOption.FOLLOW_LINKS)) {
             Path source = from.toRealPath();
             for (Path path : paths.toList()) {
                 Files.copy(path, to.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);

@@ -12,9 +12,9 @@ import java.util.List;
  * @param digest names their contents, whatever the jars' names and timestamps; empty in a user's own JVM
  */
 public record AppCode(ClassLoader loader, String digest) {
-    /** Reads the jars (or folders of classes). One that is missing or broken is an IllegalArgumentException. */
+    /** Reads the jars (or folders of jars or classes). One that is missing or broken is an IllegalArgumentException. */
     public static AppCode load(List<Path> jars) {
-        ClassPath classPath = new ClassPath(jars);
+        ClassPath classPath = ClassPath.ofApplication(jars);
         return new AppCode(AppLoader.weaving(classPath), classPath.digest());
     }
 }

@@ -12,7 +12,7 @@ public final class Single {
 
     /** Installs the in-process backend, and returns a loader of the application's classes, unchanged. */
     public static ClassLoader start(List<Path> jars) {
-        ClassLoader loader = AppLoader.plain(new ClassPath(jars));
+        ClassLoader loader = AppLoader.plain(ClassPath.ofApplication(jars));
         Weft.runInProcess();
         return loader;
     }

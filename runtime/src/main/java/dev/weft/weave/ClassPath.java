@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URL;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class ClassPath {
 
     private final Map<Path, Root> roots = new LinkedHashMap<>();
     private final Map<String, Root> classes = new TreeMap<>();
+    private final FileVisitOption[] links;
 
     /** A jar, which stays open so that replacing the file changes nothing here, or else a folder. */
     record Root(
@@ -46,7 +49,8 @@ public final class ClassPath {
     }
 
     /** An entry that is missing or broken is an IllegalArgumentException. */
-    public ClassPath(List<Path> entries) {
+    public ClassPath(List<Path> entries, FileVisitOption... links) {
+        this.links = links;
         for (Path entry : entries) {
             if (!Files.exists(entry)) {
                 throw new IllegalArgumentException("the application jar " + entry + " does not exist");
@@ -55,13 +59,42 @@ public final class ClassPath {
         }
     }
 
+    /**
+     * An application as its user names it, where a folder also stands for the jars in it. One that no node could run is
+     * an IllegalArgumentException, so that a cluster never starts without its classes.
+     */
+    public static ClassPath ofApplication(List<Path> entries) {
+        ClassPath classPath =
+                new ClassPath(entries.stream().flatMap(AppFolders::withJars).toList(), FileVisitOption.FOLLOW_LINKS);
+        classPath.classes.forEach((name, root) -> {
+            if (name.startsWith("BOOT-INF/classes/") || name.startsWith("WEB-INF/classes/")) {
+                throw new IllegalArgumentException(
+                        root.path() + " keeps its classes where only Spring Boot or a servlet"
+                                + " container finds them. Give the plain jar, and its libraries or their folder.");
+            }
+        });
+        if (!entries.isEmpty() && classPath.classes.isEmpty()) {
+            throw new IllegalArgumentException("there is no class in " + entries + ". Give the application's jars, a"
+                    + " folder of them, or a folder of compiled classes.");
+        }
+        return classPath;
+    }
+
+    /** The fewest jars and folders that hold all of it, in their order. They need none of the manifests' paths. */
+    public List<Path> parts() {
+        Set<Path> inFolders = roots.keySet().stream()
+                .flatMap(path -> AppFolders.withJars(path).skip(1))
+                .collect(Collectors.toSet());
+        return roots.keySet().stream().filter(path -> !inFolders.contains(path)).toList();
+    }
+
     private void add(Path path) {
         if (roots.containsKey(path)) {
             return;
         }
         try {
             if (Files.isDirectory(path)) {
-                try (Stream<Path> files = Files.walk(path)) {
+                try (Stream<Path> files = Files.walk(path, links)) {
                     index(
                             new Root(path, path.toUri().toURL(), null, null),
                             files.map(file -> path.relativize(file).toString()));

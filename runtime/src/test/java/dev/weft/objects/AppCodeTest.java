@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
 import dev.weft.Weft;
+import dev.weft.weave.ClassPath;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
@@ -76,6 +77,28 @@ class AppCodeTest {
         assertThatThrownBy(() -> Class.forName("Large", true, loader))
                 .isInstanceOf(RefusedError.class)
                 .hasMessageContainingAll("Large", "split it");
+    }
+
+    @Test
+    void aFolderStandsForItsJarsAlsoThroughALink() throws Exception {
+        Path folder = Files.createDirectories(dir.resolve("app/lib")).getParent();
+        jar("app/app.jar", 0, "../outside.jar", "app.A");
+        jar("app/lib/lib.jar", 0, "", "lib.B");
+        Path outside = jar("outside.jar", 0, "", "lib.C");
+        for (Path entry : List.of(folder, Files.createSymbolicLink(dir.resolve("current"), folder))) {
+            ClassLoader loader = AppCode.load(List.of(entry)).loader();
+            for (String name : List.of("app.A", "lib.B", "lib.C")) {
+                assertThat(loader.loadClass(name).getClassLoader()).isSameAs(loader);
+            }
+        }
+        assertThat(ClassPath.ofApplication(List.of(folder)).parts()).containsExactly(folder, outside);
+    }
+
+    @Test
+    void refusesAnApplicationWithNoClassThatCouldLoad() throws IOException {
+        assertThatThrownBy(() -> digest(dir)).hasMessageContaining("there is no class in");
+        Path boot = jar("boot.jar", 0, "", "BOOT-INF.classes.app.A");
+        assertThatThrownBy(() -> digest(boot)).hasMessageContaining("Give the plain jar");
     }
 
     @Test

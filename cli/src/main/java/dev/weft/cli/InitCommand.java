@@ -2,7 +2,6 @@ package dev.weft.cli;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
-import dev.weft.model.Address;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -11,8 +10,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "init", description = "Makes a cluster's identity and keys, to be copied to each of its machines.")
 final class InitCommand implements Runnable {
-    private static final int CONTROLLER_PORT = 7400;
-
     @Mixin
     DirOption dir = new DirOption();
 
@@ -21,7 +18,8 @@ final class InitCommand implements Runnable {
             required = true,
             split = ",",
             paramLabel = "HOST[:PORT]",
-            description = "Where the 3 or 5 controllers will listen. The port defaults to " + CONTROLLER_PORT + ".")
+            description = "Where the 3 or 5 controllers will listen. The port defaults to "
+                    + ControllerAddresses.DEFAULT_PORT + ".")
     List<String> controllers = new ArrayList<>();
 
     @Option(
@@ -43,20 +41,9 @@ final class InitCommand implements Runnable {
         if (controllers.size() != 3 && controllers.size() != 5) {
             throw new UserError("give 3 or 5 controllers, each on its own machine, not " + controllers.size());
         }
-        UserError.ifRefused(() -> ClusterConfig.create(addresses(), nodes, shards))
+        UserError.ifRefused(() -> ClusterConfig.create(ControllerAddresses.parse(controllers), nodes, shards))
                 .save(dir.path);
         System.out.println("Made the cluster in " + dir.path + ". Its keys let their holder in, so keep them private.");
         System.out.println("Copy the folder to each machine with `scp -rp`, and run `weft machine` there.");
-    }
-
-    private List<Address> addresses() {
-        List<Address> addresses = controllers.stream()
-                .map(String::strip)
-                .map(text -> Address.parse(text.contains(":") ? text : text + ":" + CONTROLLER_PORT))
-                .toList();
-        if (addresses.stream().anyMatch(address -> address.port() == 0)) {
-            throw new UserError("members must know where the controllers are, so give each a port other than 0");
-        }
-        return addresses;
     }
 }

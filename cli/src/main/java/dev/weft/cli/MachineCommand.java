@@ -8,11 +8,15 @@ import dev.weft.local.StartCache;
 import dev.weft.local.Supervisor;
 import dev.weft.local.UserError;
 import dev.weft.model.Address;
+import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +28,8 @@ import picocli.CommandLine.Option;
         description = "Runs this machine's nodes, and its controller if it has one. Restarts any that die.")
 final class MachineCommand implements Callable<Integer> {
     static final int FIRST_NODE_PORT = 7401;
+
+    private static final Duration LOOK_UP_EVERY = Duration.ofSeconds(1);
 
     @Mixin
     DirOption dir = new DirOption();
@@ -71,8 +77,12 @@ final class MachineCommand implements Callable<Integer> {
         }
         // Refuses a missing or broken jar once, and not at each restart of each node.
         app.load();
-        Map<String, ProcessBuilder> commands = commands(dir.config());
-        if (commands.isEmpty()) {
+        ClusterConfig config = dir.config();
+        String here = host != null ? host : Hosts.facing(config);
+        List<Address> unplaced = new ArrayList<>(config.controllers());
+        Map<String, ProcessBuilder> commands = controllerCommands(config, here, unplaced);
+        commands.putAll(nodeCommands(config, here));
+        if (commands.isEmpty() && unplaced.isEmpty()) {
             throw new UserError(
                     "no controller has this machine's address and --nodes is 0, so there is nothing to run");
         }
@@ -84,6 +94,12 @@ final class MachineCommand implements Callable<Integer> {
             Runtime.getRuntime().halt(0);
         });
         commands.forEach(supervisor::add);
+        unplaced.forEach(address -> Console.say("cannot find the host of the controller " + address
+                + " now; it will be started here if it turns out to be this machine"));
+        while (!unplaced.isEmpty()) {
+            Thread.sleep(LOOK_UP_EVERY);
+            controllerCommands(config, here, unplaced).forEach(supervisor::add);
+        }
         Serving.untilStopped();
         return 0;
     }
@@ -96,21 +112,40 @@ final class MachineCommand implements Callable<Integer> {
                 : List.of(heap);
     }
 
-    private Map<String, ProcessBuilder> commands(ClusterConfig config) {
-        String here = host != null ? host : Hosts.facing(config);
-        String machine = name != null ? name : Hosts.defaultMachine(here);
-        Path dataRoot = Objects.requireNonNullElse(data, dir.path.resolve("data"));
-        Installation weft = Installation.current();
+    /**
+     * The commands of those unplaced controllers that are this machine's. A controller stays unplaced while its name does
+     * not resolve: a container's name comes and goes with it, and this machine's own may come late.
+     */
+    private Map<String, ProcessBuilder> controllerCommands(ClusterConfig config, String here, List<Address> unplaced) {
         Map<String, ProcessBuilder> commands = new LinkedHashMap<>();
-        for (int index = 0; index < config.controllers().size(); index++) {
-            Address address = config.controllers().get(index);
-            if (Hosts.resolve(address.host()).equals(Hosts.resolve(here))) {
+        for (Address address : List.copyOf(unplaced)) {
+            Optional<InetAddress> found = Hosts.find(address.host());
+            Optional<InetAddress> own = Hosts.find(here);
+            if (found.isEmpty() || own.isEmpty()) {
+                continue;
+            }
+            unplaced.remove(address);
+            if (found.equals(own)) {
                 Hosts.requireUsable(address, config);
-                String controller = ControllerCommand.name(index);
-                List<String> args = Server.controllerArgs(dir.path, machine, address, dataRoot.resolve(controller));
-                commands.put(controller, weft.command(Role.CONTROLLER, List.of(), args));
+                String controller = ControllerCommand.name(config.controllers().indexOf(address));
+                List<String> args = Server.controllerArgs(dir.path, machine(here), address, dataDir(controller));
+                commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
             }
         }
+        return commands;
+    }
+
+    private String machine(String here) {
+        return name != null ? name : Hosts.defaultMachine(here);
+    }
+
+    private Path dataDir(String process) {
+        return Objects.requireNonNullElse(data, dir.path.resolve("data")).resolve(process);
+    }
+
+    private Map<String, ProcessBuilder> nodeCommands(ClusterConfig config, String here) {
+        String machine = machine(here);
+        Map<String, ProcessBuilder> commands = new LinkedHashMap<>();
         for (int index = 0; index < nodes; index++) {
             Address address = new Address(here, port + index);
             Hosts.requireUsable(address, config);
@@ -118,8 +153,8 @@ final class MachineCommand implements Callable<Integer> {
                 throw new UserError(address + " is a controller's; give the nodes other ports with --port");
             }
             String node = machine + "-" + (index + 1);
-            List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataRoot.resolve(node), app.jars);
-            commands.put(node, weft.command(Role.NODE, nodeOptions(), args));
+            List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataDir(node), app.jars);
+            commands.put(node, Installation.current().command(Role.NODE, nodeOptions(), args));
         }
         return commands;
     }

@@ -2,15 +2,21 @@ package dev.weft.tests.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.local.Installation;
 import dev.weft.local.Ports;
+import dev.weft.local.Role;
 import dev.weft.local.Signals;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,8 +35,26 @@ class MachineCommandTest {
         ports.close();
     }
 
+    /** Runs a command whose processes know only the hosts in {@link #names}. */
+    private Command weft(Object... args) {
+        List<String> words = Stream.of(args).map(String::valueOf).toList();
+        ProcessBuilder command = Installation.current().command(Role.TOOL, List.of(), words);
+        command.environment()
+                .merge("WEFT_OPTS", "-Djdk.net.hosts.file=" + dir.resolve("hosts"), (old, more) -> old + " " + more);
+        return Command.start(command);
+    }
+
+    private void names(int... numbers) throws IOException {
+        Path draft = Files.write(
+                dir.resolve("hosts.new"),
+                IntStream.of(numbers)
+                        .mapToObj(n -> "127.0.0." + n + " ctl-" + n)
+                        .toList());
+        Files.move(draft, dir.resolve("hosts"), StandardCopyOption.ATOMIC_MOVE);
+    }
+
     private void startMachine(int number) {
-        machines.add(Command.weft(
+        machines.add(weft(
                 "machine",
                 "--dir",
                 dir,
@@ -47,23 +71,26 @@ class MachineCommandTest {
     }
 
     private String note(String text) throws InterruptedException {
-        return Command.weft("run", "--dir", dir, "--app", TestCluster.APP, Note.class.getName(), text)
+        return weft("run", "--dir", dir, "--app", TestCluster.APP, Note.class.getName(), text)
                 .awaitSuccess();
     }
 
     private String statusOnceReady() throws InterruptedException {
-        return Command.weft("status", "--dir", dir, "--wait", Command.PATIENCE.toSeconds())
+        return weft("status", "--dir", dir, "--wait", Command.PATIENCE.toSeconds())
                 .awaitSuccess();
     }
 
     @Test
     void machinesServeRestartTheirNodesAndCanBeReplaced() throws Exception {
         String controllers = IntStream.rangeClosed(1, 3)
-                .mapToObj(number -> "127.0.0." + number + ":" + ports.reserveAny())
+                .mapToObj(number -> "ctl-" + number + ":" + ports.reserveAny())
                 .collect(Collectors.joining(","));
-        Command.weft("init", "--dir", dir, "--controllers", controllers, "--nodes", 3)
-                .awaitSuccess();
+        weft("init", "--dir", dir, "--controllers", controllers, "--nodes", 3).awaitSuccess();
+        // As with containers, a machine's name resolves only some time after it has started.
+        names(2, 3);
         IntStream.rangeClosed(1, 3).forEach(this::startMachine);
+        machines.getFirst().awaitLine("cannot find the host of the controller ctl-1");
+        names(1, 2, 3);
         assertThat(statusOnceReady()).contains("m1-1", "m2-1", "m3-1", "leading");
         assertThat(note("a")).isEqualTo("note=a");
 
@@ -75,7 +102,7 @@ class MachineCommandTest {
         machines.get(3).awaitLine("Joined");
         statusOnceReady();
 
-        Command.weft("drain", "m1-1", "--dir", dir).awaitSuccess();
+        weft("drain", "m1-1", "--dir", dir).awaitSuccess();
         assertThat(statusOnceReady()).containsPattern("m1-1 .* drained +0 +0");
         Command first = machines.getFirst();
         List<ProcessHandle> children = first.process().children().toList();
@@ -83,5 +110,11 @@ class MachineCommandTest {
         assertThat(first.awaitExit()).isZero();
         assertThat(children).hasSize(2).noneMatch(ProcessHandle::isAlive);
         assertThat(note("b")).isEqualTo("note=ab");
+
+        // The stopped machine has lost its name, and nobody needs it to start.
+        names(2, 3);
+        startMachine(5);
+        machines.getLast().awaitLine("Joined");
+        assertThat(note("c")).isEqualTo("note=abc");
     }
 }

@@ -3,10 +3,14 @@ package dev.weft.cli;
 import dev.weft.local.UserError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 
 /** What the commands that run until they are stopped have in common. */
 final class Serving {
+    private static final int LAST_SHUTDOWN_SLOT = 9;
+
     private Serving() {}
 
     /** Starts a node, client or controller. Whatever keeps it from starting is the operator's to mend. */
@@ -22,8 +26,23 @@ final class Serving {
         }
     }
 
+    /**
+     * Runs it once the application's shutdown hooks have ended, since they may still call shared objects. Public hooks
+     * all run at once, so this takes the last of the JDK's own slots, which run in order.
+     */
     static void atExit(Runnable stop) {
-        Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+        // The thread that called System.exit runs the slot, and leaving the cluster may interrupt it.
+        Runnable onOwnThread =
+                () -> CompletableFuture.runAsync(stop, Thread.ofPlatform().name("stop")::start)
+                        .join();
+        try {
+            Method add = Class.forName("java.lang.Shutdown")
+                    .getDeclaredMethod("add", int.class, boolean.class, Runnable.class);
+            add.setAccessible(true);
+            add.invoke(null, LAST_SHUTDOWN_SLOT, false, onOwnThread);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot arrange to stop at exit", e);
+        }
     }
 
     /** Never returns: a signal ends the JVM. */

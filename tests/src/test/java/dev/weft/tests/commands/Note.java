@@ -3,6 +3,7 @@ package dev.weft.tests.commands;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 
 /** A program that writes to a shared object, or reads it, and exits with the code that it is given. */
 @Shared
@@ -18,6 +19,33 @@ public class Note {
         System.out.println("note=" + Weft.get(Note.class, "the").append(args[0]));
         if (args.length > 1) {
             System.exit(Integer.parseInt(args[1]));
+        }
+    }
+
+    /** Writes in a shutdown hook, which takes its time. It ends by SIGTERM, or else as its argument says. */
+    static class LastWords {
+        void main(String[] args) throws Exception {
+            Note note = Weft.get(Note.class, "last words " + args[0]);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                try {
+                    note.append("good");
+                    Thread.sleep(500);
+                    System.out.println(Weft.start(() -> note.append("bye")).join());
+                } catch (InterruptedException | ExecutionException e) {
+                    throw new AssertionError(e);
+                }
+            }));
+            System.out.println("running");
+            switch (args[0]) {
+                case "return" -> {}
+                case "exit" ->
+                    Weft.start(() -> {
+                                System.exit(7);
+                                return null;
+                            })
+                            .join();
+                default -> Thread.currentThread().join();
+            }
         }
     }
 

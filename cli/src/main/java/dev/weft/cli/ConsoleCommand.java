@@ -60,7 +60,7 @@ final class ConsoleCommand implements Callable<Integer> {
         ClusterConfig config = dir.config();
         ConsoleServer.Options options = new ConsoleServer.Options(
                 config,
-                ClusterConfig.loadHttpToken(dir.path),
+                ClusterConfig.loadHttpTokens(dir.path),
                 listen,
                 certificate == null || key == null ? null : new ConsoleServer.TlsFiles(certificate, key),
                 jars.isEmpty() ? null : member(config));

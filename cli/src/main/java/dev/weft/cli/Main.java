@@ -31,6 +31,7 @@ public final class Main {
             BenchCommand.class,
             BenchSumCommand.class,
             InitCommand.class,
+            RekeyCommand.class,
             PrepareCommand.class,
             MachineCommand.class,
             StatusCommand.class,

@@ -5,10 +5,9 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
+import dev.weft.config.HttpTokens;
 import dev.weft.inspect.ThreadState;
 import dev.weft.member.MemberOptions;
-import dev.weft.membership.AdminException;
-import dev.weft.membership.ClusterStatus;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Deadlocks;
@@ -46,7 +45,7 @@ public final class ConsoleServer implements AutoCloseable {
      */
     public record Options(
             ClusterConfig config,
-            String token,
+            HttpTokens tokens,
             Address listen,
             @Nullable TlsFiles identity,
             @Nullable MemberOptions member) {}
@@ -65,7 +64,7 @@ public final class ConsoleServer implements AutoCloseable {
         host = options.listen.host();
         surveyor = new Surveyor(options.config);
         gateway = options.member == null ? null : new Gateway(options.member);
-        Router router = new Router(options.token);
+        Router router = new Router(options.tokens);
         routeOpen(router);
         routeInspection(router);
         routeCalls(router);
@@ -125,29 +124,19 @@ public final class ConsoleServer implements AutoCloseable {
         serveFile(router, "/", "index.html", "text/html");
         serveFile(router, "/console.css", "console.css", "text/css");
         serveFile(router, "/console.js", "console.js", "text/javascript");
-        router.open("/healthz", _ -> Response.text(200, "text/plain", "ok\n"));
+        Readiness readiness = new Readiness(() -> surveyor.begin().status());
+        router.open("/healthz", () -> Response.text(200, "text/plain", "ok\n"));
         router.open(
                 "/readyz",
-                _ -> isServing()
+                () -> readiness.isServing()
                         ? Response.text(200, "text/plain", "ready\n")
                         : Response.text(503, "text/plain", "not ready\n"));
-    }
-
-    /** A cluster that lacks a third copy still serves, and a load balancer should not turn away from it. */
-    private boolean isServing() {
-        try {
-            ClusterStatus status = surveyor.begin().status();
-            return status.leader() >= 0 && status.shards() > 0 && status.shardsServed() == status.shards();
-        } catch (AdminException e) {
-            LOG.debug("Not ready", e);
-            return false;
-        }
     }
 
     private static void serveFile(Router router, String path, String name, String type) throws IOException {
         try (InputStream in = Objects.requireNonNull(ConsoleServer.class.getResourceAsStream(name))) {
             Response file = Response.text(200, type, new String(in.readAllBytes(), StandardCharsets.UTF_8));
-            router.open(path, _ -> file);
+            router.open(path, () -> file);
         }
     }
 
@@ -194,12 +183,22 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private void routeCalls(Router router) {
-        router.route("POST", "/v1/calls", this::start, "wait");
-        router.route("GET", "/v1/calls/{id}", request -> gateway().get(request.id(), wait(request)), "wait");
-        router.route("POST", "/v1/calls/{id}/cancel", request -> gateway().cancel(request.id(), wait(request)), "wait");
+        router.route(Access.DISPATCHER, "POST", "/v1/calls", this::start, "wait");
+        router.route(
+                Access.DISPATCHER,
+                "GET",
+                "/v1/calls/{id}",
+                request -> gateway().get(request.id(), wait(request)),
+                "wait");
+        router.route(
+                Access.DISPATCHER,
+                "POST",
+                "/v1/calls/{id}/cancel",
+                request -> gateway().cancel(request.id(), wait(request)),
+                "wait");
     }
 
-    private Response start(Request request) throws IOException, InterruptedException {
+    private Response start(Request request) throws InterruptedException {
         String key = request.header("Idempotency-Key");
         if (key == null) {
             throw new HttpError(400, "send an Idempotency-Key header, such as a UUID; a retry must send the same one");

@@ -64,6 +64,10 @@ final class Gateway implements AutoCloseable {
     Response start(String key, byte[] body, Duration wait) throws InterruptedException {
         Claim claim = claim(key);
         Invocation call = Invocation.parse(body, options.app().loader());
+        // A retry gets the first call's state, even if that call has deleted the object.
+        if (call.lacksItsObject() && !Weft.exists(claims, key)) {
+            throw new HttpError(404, "there is no " + call.objectName() + "; check the key");
+        }
         if (!room.tryAcquire()) {
             throw new HttpError(
                     429, "this console runs " + MAX_RUNNING + " calls, which is its limit; try again later");

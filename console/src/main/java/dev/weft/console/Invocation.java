@@ -21,11 +21,19 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 /**
  * A request for a call, checked and ready to run.
  *
+ * @param mustExist whether the method or the request forbids making the object
  * @param digest the same for two requests that differ only in spacing or the order of their fields
  */
-record Invocation(Object target, Method method, @Nullable Object[] arguments, String name, String digest) {
-    private static final Set<String> FIELDS = Set.of("class", "key", "method", "args");
-    private static final String SHAPE = "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}";
+record Invocation(
+        Class<?> type,
+        String key,
+        boolean mustExist,
+        Method method,
+        @Nullable Object[] arguments,
+        String digest) {
+    private static final Set<String> FIELDS = Set.of("class", "key", "method", "args", "mustExist");
+    private static final String SHAPE =
+            "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}, with or without \"mustExist\": true";
 
     /** Runs nothing on the cluster. */
     static Invocation parse(byte[] body, ClassLoader application) {
@@ -36,26 +44,48 @@ record Invocation(Object target, Method method, @Nullable Object[] arguments, St
             throw new HttpError(400, "the body is not JSON (" + e.getOriginalMessage() + "); " + SHAPE, e);
         }
         JsonNode args = request.path("args");
+        JsonNode mustExist = request.path("mustExist");
         if (!FIELDS.containsAll(request.propertyNames())
                 || !Stream.of("class", "key", "method")
                         .allMatch(field -> request.path(field).isString())
-                || !(args.isArray() || args.isMissingNode())) {
+                || !(args.isArray() || args.isMissingNode())
+                || !(mustExist.isBoolean() || mustExist.isMissingNode())) {
             throw new HttpError(400, "the body has the wrong shape; " + SHAPE);
         }
         String className = request.get("class").stringValue();
         String key = request.get("key").stringValue();
         Class<?> type = sharedClass(className, application);
         Method method = exposed(type, className, request.get("method").stringValue(), args.size());
-        Object target = Weft.get(Objects.requireNonNull(type), key);
-        String name = type.getSimpleName() + "[" + key + "]." + method.getName();
-        return new Invocation(target, method, arguments(method, args), name, digest(request));
+        Weft.get(Objects.requireNonNull(type), key); // refuses a bad key or class now, and makes nothing
+        return new Invocation(
+                type,
+                key,
+                mustExist.asBoolean(false)
+                        || Objects.requireNonNull(method.getAnnotation(Exposed.class))
+                                .mustExist(),
+                method,
+                arguments(method, args),
+                digest(request));
+    }
+
+    String name() {
+        return objectName() + "." + method.getName();
+    }
+
+    String objectName() {
+        return type.getSimpleName() + "[" + key + "]";
+    }
+
+    /** Asks the cluster, if the object must exist. */
+    boolean lacksItsObject() {
+        return mustExist && !Weft.exists(type, key);
     }
 
     /** Throws what the method does. */
     @Nullable
     Object run() throws Throwable {
         try {
-            return method.invoke(target, arguments);
+            return method.invoke(Weft.get(type, key), arguments);
         } catch (InvocationTargetException e) {
             throw Objects.requireNonNull(e.getCause());
         }
@@ -100,7 +130,7 @@ record Invocation(Object target, Method method, @Nullable Object[] arguments, St
         @Nullable Object[] arguments = new Object[types.length];
         for (int i = 0; i < types.length; i++) {
             try {
-                arguments[i] = AppJson.MAPPER.treeToValue(args.get(i), AppJson.MAPPER.constructType(types[i]));
+                arguments[i] = AppJson.read(args.get(i), types[i]);
             } catch (JacksonException e) {
                 throw new HttpError(
                         400, "args[" + i + "] is not a " + types[i].getTypeName() + ": " + e.getOriginalMessage(), e);

@@ -15,12 +15,18 @@ final class Request {
 
     private final HttpExchange exchange;
     private final String id;
+    private final byte[] body;
     private final Map<String, String> parameters = new HashMap<>();
 
     /** {@code id} is the path's variable part, if it has one. */
-    Request(HttpExchange exchange, String id, Set<String> allowedParameters) {
+    Request(HttpExchange exchange, String id, Set<String> allowedParameters) throws IOException {
         this.exchange = exchange;
         this.id = id;
+        // Until its body has been read, wanted or not, the server's limit on sending a request would cut a long wait.
+        body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+        if (body.length > MAX_BODY_BYTES) {
+            throw new HttpError(413, "a request's body takes at most " + MAX_BODY_BYTES + " bytes");
+        }
         String query = exchange.getRequestURI().getRawQuery();
         for (String pair : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
             String[] halves = pair.split("=", 2);
@@ -57,11 +63,7 @@ final class Request {
         return Integer.parseInt(text);
     }
 
-    byte[] body() throws IOException {
-        byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-        if (body.length > MAX_BODY_BYTES) {
-            throw new HttpError(413, "a request's body takes at most " + MAX_BODY_BYTES + " bytes");
-        }
+    byte[] body() {
         return body;
     }
 }

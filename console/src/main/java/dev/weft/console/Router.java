@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.config.HttpTokens;
 import dev.weft.membership.AdminException;
 import dev.weft.survey.NoSuchThreadException;
 import java.io.IOException;
@@ -16,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,25 +34,30 @@ final class Router implements HttpHandler {
         Response handle(Request request) throws IOException, InterruptedException;
     }
 
-    private record Route(String method, Pattern path, Set<String> parameters, Handler handler) {}
+    private record Route(Access needs, String method, Pattern path, Set<String> parameters, Handler handler) {}
 
-    private final byte[] token;
-    private final Map<String, Handler> open = new HashMap<>();
+    private final HttpTokens tokens;
+    private final Map<String, Supplier<Response>> open = new HashMap<>();
     private final List<Route> guarded = new ArrayList<>();
 
-    Router(String token) {
-        this.token = token.getBytes(StandardCharsets.UTF_8);
+    Router(HttpTokens tokens) {
+        this.tokens = tokens;
     }
 
-    /** A GET that needs no token. */
-    void open(String path, Handler handler) {
+    /** A GET that needs no token. Nothing that a stranger sends with it is kept. */
+    void open(String path, Supplier<Response> handler) {
         open.put(path, handler);
     }
 
-    /** The path may have one {@code {id}}. */
+    /** A route for operators only. */
     void route(String method, String path, Handler handler, String... parameters) {
+        route(Access.OPERATOR, method, path, handler, parameters);
+    }
+
+    /** The path may have one {@code {id}}. */
+    void route(Access needs, String method, String path, Handler handler, String... parameters) {
         Pattern pattern = Pattern.compile(path.replace("{id}", "([^/]+)"));
-        guarded.add(new Route(method, pattern, new TreeSet<>(List.of(parameters)), handler));
+        guarded.add(new Route(needs, method, pattern, new TreeSet<>(List.of(parameters)), handler));
     }
 
     @Override
@@ -90,17 +98,24 @@ final class Router implements HttpHandler {
     private Response dispatch(HttpExchange exchange) throws IOException, InterruptedException {
         String method = exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
         String path = exchange.getRequestURI().getPath();
-        Handler unguarded = open.get(path);
+        Supplier<Response> unguarded = open.get(path);
         if (unguarded != null && method.equals("GET")) {
-            return unguarded.handle(new Request(exchange, "", Set.of()));
+            return unguarded.get();
         }
-        if (!hasToken(exchange)) {
+        Access access = accessOf(exchange);
+        if (access == Access.NONE) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-            throw new HttpError(401, "send the header \"Authorization: Bearer TOKEN\", with the cluster's http.token");
+            throw new HttpError(
+                    401,
+                    "send the header \"Authorization: Bearer TOKEN\", with the cluster's http.token or dispatcher.token");
         }
         for (Route route : guarded) {
             Matcher match = route.path.matcher(path);
             if (match.matches()) {
+                if (!access.includes(route.needs)) {
+                    throw new HttpError(
+                            403, "the dispatchers' token only starts, follows and cancels calls; send http.token");
+                }
                 if (!route.method.equals(method)) {
                     exchange.getResponseHeaders().set("Allow", route.method);
                     throw new HttpError(405, "this path takes " + route.method);
@@ -112,12 +127,21 @@ final class Router implements HttpHandler {
         throw new HttpError(404, "there is no such path; docs/http-api.md lists them");
     }
 
-    /** The time that this takes depends only on the length of what was sent. */
-    private boolean hasToken(HttpExchange exchange) {
+    private Access accessOf(HttpExchange exchange) {
         String header = exchange.getRequestHeaders().getFirst("Authorization");
-        return header != null
-                && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                && MessageDigest.isEqual(
-                        header.substring(BEARER.length()).strip().getBytes(StandardCharsets.UTF_8), token);
+        if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            return Access.NONE;
+        }
+        String sent = header.substring(BEARER.length()).strip();
+        if (matches(sent, tokens.operator())) {
+            return Access.OPERATOR;
+        }
+        return matches(sent, tokens.dispatcher()) ? Access.DISPATCHER : Access.NONE;
+    }
+
+    /** The time that this takes depends only on the length of what was sent. */
+    private static boolean matches(String sent, @Nullable String token) {
+        return token != null
+                && MessageDigest.isEqual(sent.getBytes(StandardCharsets.UTF_8), token.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -51,9 +51,14 @@ public record ClusterConfig(UUID id, List<Address> controllers, int nodes, int s
         return ConfigFiles.load(dir);
     }
 
-    /** The bearer token of the HTTP API, which {@link #save} made. Throws as {@link #load} does. */
-    public static String loadHttpToken(Path dir) {
-        return ConfigFiles.loadToken(dir);
+    /** The same cluster, which only processes with the new keys can join. Its data opens as before. */
+    public ClusterConfig withNewKeys() {
+        return new ClusterConfig(id, controllers, nodes, shards, Issuer.issue(id, controllers));
+    }
+
+    /** The tokens that {@link #save} made. Throws as {@link #load} does. */
+    public static HttpTokens loadHttpTokens(Path dir) {
+        return ConfigFiles.loadTokens(dir);
     }
 
     /** Creates the folder if need be. Throws {@link ConfigException} rather than replace a cluster's files. */

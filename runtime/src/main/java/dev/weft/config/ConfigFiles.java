@@ -33,6 +33,7 @@ final class ConfigFiles {
     private static final String CERTIFICATE = "member.pem";
     private static final String KEY = "member.key";
     private static final String TOKEN = "http.token";
+    private static final String DISPATCHER_TOKEN = "dispatcher.token";
     private static final String RECOPY = "; copy it again from the folder where the cluster was made";
 
     private ConfigFiles() {}
@@ -64,6 +65,7 @@ final class ConfigFiles {
             write(dir, CERTIFICATE, credentials.certificatePem());
             write(dir, KEY, credentials.keyPem());
             write(dir, TOKEN, Issuer.randomHex());
+            write(dir, DISPATCHER_TOKEN, Issuer.randomHex());
             write(dir, SETTINGS, settings);
         } catch (IOException e) {
             throw new ConfigException("cannot write to " + dir + " (" + e + "); choose a folder that you may write", e);
@@ -110,9 +112,19 @@ final class ConfigFiles {
                 UUID.fromString(id), addresses, Integer.parseInt(nodes), Integer.parseInt(shards), credentials);
     }
 
-    /** It has no checksum, so that an operator can replace it. */
-    static String loadToken(Path dir) {
-        Path file = dir.resolve(TOKEN);
+    /** They have no checksums, so that an operator can replace them, or delete the dispatchers'. */
+    static HttpTokens loadTokens(Path dir) {
+        String operator = loadToken(dir.resolve(TOKEN));
+        Path file = dir.resolve(DISPATCHER_TOKEN);
+        String dispatcher = Files.exists(file) ? loadToken(file) : null;
+        if (operator.equals(dispatcher)) {
+            throw new ConfigException(file + " is the same as " + TOKEN + ", which allows everything; make another"
+                    + " with: openssl rand -hex 32");
+        }
+        return new HttpTokens(operator, dispatcher);
+    }
+
+    private static String loadToken(Path file) {
         String token = read(file);
         PrivateFiles.require(file);
         if (!token.matches("[A-Za-z0-9._~+/=-]{32,512}")) {

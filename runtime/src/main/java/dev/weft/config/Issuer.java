@@ -21,6 +21,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -43,12 +44,12 @@ final class Issuer {
             KeyPair memberKeys = generator.generateKeyPair();
             ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
             X500Name issuer = new X500Name("CN=Weft authority " + cluster);
-            byte[] authority = certificate(issuer, 1, issuer, authorityKeys)
+            byte[] authority = certificate(issuer, authorityKeys, 1, issuer, authorityKeys)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
                     .build(signer)
                     .getEncoded();
-            byte[] member = certificate(issuer, 2, new X500Name("CN=Weft member " + cluster), memberKeys)
+            byte[] member = certificate(issuer, authorityKeys, 2, new X500Name("CN=Weft member " + cluster), memberKeys)
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.subjectAlternativeName, false, names(controllers))
                     .build(signer)
@@ -69,9 +70,24 @@ final class Issuer {
         return HexFormat.of().formatHex(secret);
     }
 
-    private static X509v3CertificateBuilder certificate(X500Name issuer, int serial, X500Name subject, KeyPair keys) {
+    /** Strict verifiers, such as Python's, refuse a certificate without the identifiers of both keys. */
+    private static X509v3CertificateBuilder certificate(
+            X500Name issuer, KeyPair issuerKeys, int serial, X500Name subject, KeyPair keys)
+            throws GeneralSecurityException, IOException {
+        JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                issuer, BigInteger.valueOf(serial), Date.from(FROM), Date.from(UNTIL), subject, keys.getPublic());
+                        issuer,
+                        BigInteger.valueOf(serial),
+                        Date.from(FROM),
+                        Date.from(UNTIL),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(keys.getPublic()))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        identifiers.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
     }
 
     private static GeneralNames names(List<Address> controllers) {

@@ -9,6 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +37,30 @@ class ClusterConfigTest {
                 .certificate()
                 .verify(loaded.credentials().authority().getPublicKey());
         assertThat(loaded.toString()).doesNotContain(loaded.credentials().secretHex());
+    }
+
+    @Test
+    void certificatesIdentifyTheirKeysForStrictVerifiers() throws Exception {
+        X509CertificateHolder authority =
+                new JcaX509CertificateHolder(CONFIG.credentials().authority());
+        X509CertificateHolder member =
+                new JcaX509CertificateHolder(CONFIG.credentials().certificate());
+
+        assertThat(SubjectKeyIdentifier.fromExtensions(member.getExtensions())).isNotNull();
+        assertThat(AuthorityKeyIdentifier.fromExtensions(member.getExtensions()).getKeyIdentifierOctets())
+                .isEqualTo(SubjectKeyIdentifier.fromExtensions(authority.getExtensions())
+                        .getKeyIdentifier());
+    }
+
+    @Test
+    void theDispatchersTokenIsOptionalButNeverTheOperators() throws IOException {
+        Path file = dir.resolve("dispatcher.token");
+        assertThat(ClusterConfig.loadHttpTokens(dir).dispatcher())
+                .isEqualTo(Files.readString(file).strip());
+        Files.writeString(file, ClusterConfig.loadHttpTokens(dir).operator());
+        assertThatThrownBy(() -> ClusterConfig.loadHttpTokens(dir)).hasMessageContaining("allows everything");
+        Files.delete(file);
+        assertThat(ClusterConfig.loadHttpTokens(dir).dispatcher()).isNull();
     }
 
     @Test

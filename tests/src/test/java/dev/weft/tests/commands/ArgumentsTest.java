@@ -2,6 +2,7 @@ package dev.weft.tests.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.config.ClusterConfig;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.net.InetAddress;
@@ -9,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,9 +35,28 @@ class ArgumentsTest {
         assertRefused("full name", "run", "--single", "--app", app, "Note");
         assertRefused("no main method", "run", "--single", "--app", app, "java.lang.String");
         assertRefused("3 or 5 controllers", "init", "--dir", dir, "--controllers", "127.0.0.1", "--nodes", 3);
+        assertRefused("cannot use the host", "init", "--dir", dir, "--controllers", "a_1,b,c", "--nodes", 3);
         assertRefused("--rate", "bench", "plan");
         assertRefused("--objects", "bench", "peak", "--rate", 7700, "--objects", 1000);
         assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void rekeyKeepsTheClusterAndChangesEverySecret() throws Exception {
+        Path fresh = dir.resolve("fresh");
+        Command.weft("init", "--dir", dir, "--controllers", "a,b,c", "--nodes", 3)
+                .awaitSuccess();
+        Command.weft("rekey", "--dir", dir, "--out", fresh).awaitSuccess();
+
+        assertThat(ClusterConfig.load(fresh))
+                .usingRecursiveComparison()
+                .ignoringFields("credentials")
+                .isEqualTo(ClusterConfig.load(dir));
+        for (String file : List.of("cluster.secret", "authority.pem", "member.key", "http.token", "dispatcher.token")) {
+            assertThat(Files.mismatch(dir.resolve(file), fresh.resolve(file)))
+                    .as(file)
+                    .isNotNegative();
+        }
     }
 
     @Test

@@ -1,14 +1,19 @@
 package dev.weft.tests.operations;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
@@ -138,6 +143,74 @@ class HttpApiTest {
         assertThat(web.get("v1/threads?limit=many").status()).isEqualTo(400);
         assertThat(web.get("v1/threads?nmae=x").status()).isEqualTo(400);
         assertThat(web.get("v1/threads/1-1/kill").status()).isEqualTo(405);
+    }
+
+    @Test
+    void aCallThatRequiresItsObjectNeverMakesIt() throws Exception {
+        String read = body("loads", "").replace("{", "{\"mustExist\": true, ");
+        assertRefused(404, "there is no Yard[" + key + "]", read);
+        assertRefused(404, "there is no Yard[" + key + "]", body("close", ""));
+        assertRefused(404, "there is no Yard[" + key + "]", body("close", "").replace("{", "{\"mustExist\": false, "));
+        assertRefused(400, "wrong shape", read.replace("true", "\"yes\""));
+
+        web.call(fresh(), 60, body("load", ""));
+        assertThat(web.call(fresh(), 60, read).field("result")).isEqualTo("1");
+        Web.Answer closed = web.call(key, 60, body("close", ""));
+        assertThat(closed.field("result")).isEqualTo("1");
+        assertThat(web.call(key, 60, body("close", ""))).as("a retry").isEqualTo(closed);
+        assertThat(web.call(fresh(), 60, read).status()).isEqualTo(404);
+    }
+
+    @Test
+    void aDispatcherOnlyStartsFollowsAndCancelsCalls() throws Exception {
+        Web dispatcher = web.withToken(
+                Files.readString(cluster.dir().resolve("dispatcher.token")).strip());
+        String thread = dispatcher.call(key, 0, body("awaitOpen", "")).field("thread");
+
+        for (String path :
+                List.of("metrics", "v1/threads", "v1/threads/" + thread, "v1/locks", "v1/deadlocks", "v1/overview")) {
+            assertThat(dispatcher.get(path).status()).as(path).isEqualTo(403);
+        }
+        for (String action : List.of("kill", "interrupt")) {
+            assertThat(dispatcher.post("v1/threads/" + thread + "/" + action).status())
+                    .isEqualTo(403);
+        }
+        assertThat(dispatcher.get("v1/calls/" + key).field("state")).isEqualTo("running");
+        assertThat(dispatcher.post("v1/calls/" + key + "/cancel?wait=60").field("state"))
+                .isEqualTo("cancelled");
+    }
+
+    @Test
+    void aWaitOutlastsTheLimitOnSendingARequestEvenWithABodyThatNobodyNeeds() throws Exception {
+        web.call(key, 0, body("outlastInterrupt", "4000"));
+        try (Web hasty = Web.start(cluster, List.of("-Dsun.net.httpserver.maxReqTime=1"))) {
+            assertThat(hasty.post("v1/calls/" + key + "/cancel?wait=60", "{}").field("state"))
+                    .isEqualTo("succeeded");
+        }
+    }
+
+    @Test
+    void hundredsOfIdleConnectionsStayOpen() throws Exception {
+        URI url = URI.create(web.url());
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int i = 0; i < 300; i++) {
+                sockets.add(new Socket(url.getHost(), url.getPort()));
+            }
+            for (int round = 0; round < 2; round++) {
+                for (Socket socket : sockets) {
+                    socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(US_ASCII));
+                    assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+                                    .lines()
+                                    .anyMatch("ok"::equals))
+                            .isTrue();
+                }
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     @Test

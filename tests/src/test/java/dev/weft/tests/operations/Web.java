@@ -30,11 +30,18 @@ record Web(Command process, String url, String token) implements AutoCloseable {
     }
 
     static Web start(TestCluster cluster, String... options) throws InterruptedException {
+        return start(cluster, List.of(), options);
+    }
+
+    static Web start(TestCluster cluster, List<String> jvmOptions, String... options) throws InterruptedException {
         List<String> args = new ArrayList<>(List.of("console", "--dir=" + cluster.dir(), "--app=" + TestCluster.APP));
         args.addAll(options.length == 0 ? List.of("--listen=127.0.0.1:0") : List.of(options));
-        Command process = Command.start(Installation.current().command(Role.CONSOLE, List.of(), args));
+        Command process = Command.start(Installation.current().command(Role.CONSOLE, jvmOptions, args));
         String line = process.awaitLine("; open ");
-        return new Web(process, line.substring(line.lastIndexOf(' ') + 1), ClusterConfig.loadHttpToken(cluster.dir()));
+        return new Web(
+                process,
+                line.substring(line.lastIndexOf(' ') + 1),
+                ClusterConfig.loadHttpTokens(cluster.dir()).operator());
     }
 
     Web withToken(String other) {
@@ -47,6 +54,10 @@ record Web(Command process, String url, String token) implements AutoCloseable {
 
     Answer post(String path) throws IOException, InterruptedException {
         return send(request(path).POST(HttpRequest.BodyPublishers.noBody()));
+    }
+
+    Answer post(String path, String body) throws IOException, InterruptedException {
+        return send(request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
     }
 
     Answer call(String idempotencyKey, int waitSeconds, String body) throws IOException, InterruptedException {

@@ -86,6 +86,12 @@ public class Yard {
         return loads;
     }
 
+    @Exposed(mustExist = true)
+    public synchronized int close() {
+        Weft.delete(Yard.class, Weft.keyOf(this));
+        return loads;
+    }
+
     @Exposed
     public synchronized void awaitOpen() throws InterruptedException {
         while (!open) {
@@ -98,6 +104,15 @@ public class Yard {
         load();
         awaitOpen();
         return loads;
+    }
+
+    @Exposed
+    public void outlastInterrupt(long millis) throws InterruptedException {
+        try {
+            awaitOpen();
+        } catch (InterruptedException _) {
+            Thread.sleep(millis);
+        }
     }
 
     @Exposed

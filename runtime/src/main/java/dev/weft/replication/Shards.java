@@ -24,6 +24,9 @@ public interface Shards {
      */
     long write(int shard, Ref ref, byte @Nullable [] value);
 
+    /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
+    default void hurry(int shard) {}
+
     /** The stamp of the shard's newest record. */
     long written(int shard);
 

@@ -88,9 +88,6 @@ final class Calls {
 
     /** Null if the owner has gone meanwhile. */
     private Strand.@Nullable Outcall depart(Strand strand, Route route, byte[] payload) {
-        if (site.causality.beforeLeaving(strand)) {
-            route.waited();
-        }
         long target = route.owner;
         try (var _ = site.loop.lock()) {
             strand.checkAlive();
@@ -105,6 +102,7 @@ final class Calls {
             strand.outcall = call;
             site.silences.count(target, 1);
             int delay = site.deadlines.leaving(strand, route);
+            strand.deps = strand.deps.filter(site.ledger.unsaved);
             Baggage baggage = strand.depart();
             sendHead(
                     strand,
@@ -132,9 +130,7 @@ final class Calls {
 
     private void sendHead(Strand strand, long to, Message message) {
         site.send(to, message);
-        if (site.causality.depsTravel()) {
-            site.ledger.gossip(to);
-        }
+        site.notices.sent(to, strand.deps);
         if (strand.isUrgent()) {
             site.loop.expectUrgent();
         }
@@ -151,6 +147,7 @@ final class Calls {
             site.willUse(strand.held.ref); // its release probably comes next
         }
         warnIfOverloaded(strand, message.baggage());
+        site.ledger.expect(message.baggage().deps(), true);
         strand.arrive(message.baggage());
 
         site.fence.checkAnchors(strand);
@@ -176,6 +173,7 @@ final class Calls {
 
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
+        site.ledger.expect(call.baggage().deps(), false);
         strand.arrive(call.baggage());
         site.fence.checkAnchors(strand);
         if (fresh != null) {
@@ -253,7 +251,8 @@ final class Calls {
         Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
         strand.await(() -> {
             strand.incoming = null;
-            return route.find();
+            return (call.op().isForShard() || site.causality.mayVisit(strand, call.ref(), strand.caller))
+                    && route.find();
         });
         return route;
     }
@@ -265,9 +264,11 @@ final class Calls {
     }
 
     private boolean answer(Strand strand, long caller, Reply reply) {
-        site.causality.beforeLeaving(strand);
         boolean[] stays = {true};
         strand.await(() -> {
+            if (!site.causality.mayReturn(strand, caller)) {
+                return false;
+            }
             sendHead(strand, caller, new Return(strand.id, strand.depart(), reply));
             stays[0] = headLeft(strand);
             return true;

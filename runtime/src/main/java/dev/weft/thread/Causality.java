@@ -1,7 +1,7 @@
 package dev.weft.thread;
 
-import dev.weft.membership.View;
-import java.util.ArrayDeque;
+import dev.weft.model.Ref;
+import dev.weft.thread.Ledger.Need;
 
 /**
  * Lets threads go on past releases that are not saved yet, without the outside learning of them and without a write
@@ -13,45 +13,58 @@ import java.util.ArrayDeque;
 final class Causality {
     private static final int MAX_DEPS = 96;
 
-    private static final long SWEEP_NANOS = 10 * Limits.MILLI;
-    private static final long SLOW_NANOS = 50 * Limits.MILLI;
-
-    /** A cell, and what it had seen at some time. */
-    private record Tracked(Cell cell, Deps seen, long sinceNanos) {}
-
     private final Site site;
-
-    /** Cells that have seen unsaved records. Each counts as a use, since only the cell knows of them. */
-    private final ArrayDeque<Tracked> tracked = new ArrayDeque<>();
-
-    private volatile boolean depsStayHome;
+    private final RecentWrites recent = new RecentWrites();
 
     Causality(Site site) {
         this.site = site;
     }
 
-    /** Whoever is handed a dependency must ask its primary. Among many nodes, few questions share a message. */
-    void viewChanged(View view) {
-        depsStayHome = view.members().stream().filter(View.Member::isNode).count() > View.FEW_MEMBERS;
-    }
-
-    boolean depsTravel() {
-        return !depsStayHome;
+    /**
+     * A step: done once a visitor from that peer may go into the object. A hot object would pass whatever it depends on
+     * to most of the cluster's threads, and one stalled node would then stall them all. So its visitors first wait for
+     * their dependencies.
+     */
+    boolean mayVisit(Strand strand, Ref ref, long peer) {
+        if (strand.deps.isEmpty() || !canSpareAWait(strand, peer)) {
+            strand.vigil = null;
+            return true;
+        }
+        int shard = ref.shard(site.view().shards().count());
+        return (strand.vigil == null && !isHot(shard, ref)) || settle(strand, Need.PATIENT);
     }
 
     /**
-     * In a large cluster, a head waits for what it has seen before it goes to another member. It has let go of its lock
-     * already, and takes on nothing new meanwhile. Returns whether it may have waited.
+     * A step: done once the head may return to its caller. If all that is open was written here, and the caller holds no
+     * monitor whose release could overlap with it, one wait here saves a notice at every hop of the way back.
      */
-    boolean beforeLeaving(Strand strand) {
-        if (!depsStayHome || strand.deps.isEmpty()) {
-            return false;
-        }
-        strand.block(() -> {
-            strand.checkAlive();
+    boolean mayReturn(Strand strand, long caller) {
+        Ledger ledger = site.ledger;
+        strand.deps = strand.deps.filter(ledger.unsaved);
+        if (!strand.deps.isEmpty()
+                && canSpareAWait(strand, caller)
+                && !strand.footprint.holdsAnyOn(caller)
+                && !strand.deps.any((shard, _) -> !site.serves(shard))) {
             return settle(strand);
-        });
+        }
+        strand.vigil = null;
+        ledger.hurryOwn(strand.deps);
         return true;
+    }
+
+    /**
+     * Nobody waits by choice while others may queue behind it, inside an object that could give it more to wait for, or
+     * where a notice costs no packet of its own.
+     */
+    private boolean canSpareAWait(Strand strand, long peer) {
+        return strand.contended == 0
+                && strand.held == null
+                && strand.frame == null
+                && (strand.vigil != null || !site.notices.isBusy(peer));
+    }
+
+    boolean isHot(int shard, Ref ref) {
+        return recent.isHot(shard, ref, site.loop.nanoTime());
     }
 
     /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */
@@ -105,9 +118,13 @@ final class Causality {
 
     /** A step: done once everything that the strand has seen is saved. */
     boolean settle(Strand strand) {
+        return settle(strand, Need.URGENT);
+    }
+
+    private boolean settle(Strand strand, Need need) {
         strand.deps = strand.deps.filter(site.ledger.unsaved);
         failIfVoid(strand);
-        return site.ledger.decided(strand, strand.deps);
+        return site.ledger.decided(strand, strand.deps, need);
     }
 
     boolean hasNothingOpen(Strand strand, Cell cell) {
@@ -145,49 +162,26 @@ final class Causality {
     /** The cell reflects this record from now on. */
     void saw(Cell cell, long stamp) {
         cell.seen = cell.seen.union(Deps.of(cell.shard, stamp));
-        track(cell);
     }
 
-    /** Keeps the cell until what it has seen is saved. Returns whether there is anything to wait for. */
-    boolean track(Cell cell) {
-        if (!cell.tracked && !cell.seen.isEmpty() && !cell.discarded) {
-            cell.tracked = true;
-            site.cells.use(cell);
-            if (tracked.isEmpty()) {
-                site.loop.schedule(SWEEP_NANOS, this::sweep);
-            }
-            tracked.add(new Tracked(cell, cell.seen, site.loop.nanoTime()));
-        }
-        return cell.tracked;
+    /** This node has written a record of the object. */
+    void wrote(int shard, Ref ref, long stamp) {
+        recent.wrote(shard, ref, stamp, site.loop.nanoTime());
     }
 
-    private void sweep() {
-        if (site.expelled() != null) {
-            return;
+    /**
+     * An idle object passes nothing on but its stored value. That names its dependencies, but not its own record, which
+     * may not be saved yet either.
+     */
+    void opened(Cell cell) {
+        long stamp = recent.stamp(cell.shard, cell.ref);
+        if (stamp != 0 && site.ledger.unsaved.keeps(cell.shard, stamp)) {
+            saw(cell, stamp);
         }
-        long now = site.loop.nanoTime();
-        for (int left = tracked.size(); left > 0; left--) {
-            Tracked entry = tracked.element();
-            Cell cell = entry.cell;
-            if (cell.discarded || !entry.seen.any(site.ledger.unsaved)) {
-                cell.seen = cell.seen.filter(site.ledger.unsaved);
-                cell.tracked = false;
-                track(cell);
-                site.cells.leave(cell);
-            } else if (entry.seen.any(site.ledger.lost)) {
-                repair(cell);
-                tracked.add(new Tracked(cell, cell.seen, now));
-            } else {
-                if (now - entry.sinceNanos >= SWEEP_NANOS) {
-                    site.ledger.enquire(entry.seen, now - entry.sinceNanos >= SLOW_NANOS);
-                }
-                tracked.add(entry);
-            }
-            tracked.remove(); // last, so that the queue is not empty and no second timer is set
-        }
-        if (!tracked.isEmpty()) {
-            site.loop.schedule(SWEEP_NANOS, this::sweep);
-        }
+    }
+
+    void serving(int shard) {
+        recent.forget(shard);
     }
 
     /** If the cell has seen a lost record: fails the threads that saw it too, and undoes the void versions. */

@@ -53,10 +53,8 @@ final class Cell {
     @Nullable
     History history;
 
-    /** See {@link Causality}, which also sets the next two. */
+    /** See {@link Causality}, which also sets the next field. */
     Deps seen;
-
-    boolean tracked;
 
     /** Void versions are being undone, and nobody may enter. */
     boolean repairing;

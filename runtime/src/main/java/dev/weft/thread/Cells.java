@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's objects that are in the heap. A small idle object is dropped, since loading it again costs less than
- * having the collector keep it; one that is costly to load, or that code may still refer to, stays for a while.
+ * having the collector keep it; one that is hot or costly to load, or that code may still refer to, stays for a while.
  */
 final class Cells {
     private static final int COSTLY_BYTES = 1024;
@@ -50,6 +50,7 @@ final class Cells {
         byte[] stored = site.shards().read(shard, ref);
         History history = stored == null ? null : History.decode(stored, site.ledger.unsaved);
         Cell cell = new Cell(ref, shard, site.shards().term(shard), history);
+        site.causality.opened(cell);
         table.put(ref, cell);
         return cell;
     }
@@ -61,7 +62,7 @@ final class Cells {
     }
 
     void leave(Cell cell) {
-        if (--cell.users > 0 || site.causality.track(cell)) {
+        if (--cell.users > 0) {
             return;
         }
         if (cell.borrowed || cell.discarded || cell.body == null || cell.history == null) {
@@ -108,7 +109,7 @@ final class Cells {
     }
 
     private void keepOrDrop(Cell cell, int bytes) {
-        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.loadCalled) {
+        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.loadCalled && !site.causality.isHot(cell.shard, cell.ref)) {
             drop(cell);
             return;
         }

@@ -69,6 +69,15 @@ final class Footprint implements Writable {
         size = Math.min(size, newSize);
     }
 
+    boolean holdsAnyOn(long member) {
+        for (int i = 0; i < size(); i++) {
+            if (member(i) == member && monitor(i) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean names(long member) {
         for (int i = size - 1; i >= 0; i--) {
             if (member(i) == member) {

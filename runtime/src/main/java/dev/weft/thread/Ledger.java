@@ -4,7 +4,6 @@ import dev.weft.model.Stamp;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.TellSaved;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -15,11 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this member knows of the fate of records, in any shard. A record is saved, lost, or not yet either, and the
- * first two are for ever. Only the shard's primary decides; others hear from it or ask it, and remember.
+ * first two are for ever. Only the shard's primary decides. Others hear of it through {@link SaveNotices}, or ask it,
+ * and remember.
  */
 final class Ledger {
-    /** How far back a message is searched for a pair to merge with: a node has about this many shards. */
-    private static final int MERGE_WINDOW = 16;
+    /** A notice that has not come by now is late. This is far above a save's usual time, even on full machines. */
+    static final long LATE_NANOS = 150 * Limits.MILLI;
+
+    /** Why a strand waits for records, which decides how soon their primaries are asked. */
+    enum Need {
+        /** It cannot go on without them, so their batches must leave now. */
+        URGENT,
+        /** It waits by choice, and does not spend messages on it. */
+        PATIENT
+    }
 
     private enum Fate {
         SAVED,
@@ -40,7 +48,8 @@ final class Ledger {
     }
 
     /** A strand of this member, or else another member, that waits for a record's fate. */
-    private record Watcher(long stamp, @Nullable Vigil vigil, long member) implements Comparable<Watcher> {
+    private record Watcher(long stamp, @Nullable Vigil vigil, long member, boolean asks)
+            implements Comparable<Watcher> {
         @Override
         public int compareTo(Watcher other) {
             return Long.compare(stamp, other.stamp);
@@ -61,11 +70,12 @@ final class Ledger {
 
     private enum Trait {
         UNSAVED,
+        OPEN,
         LOST,
         DOUBTFUL
     }
 
-    /** One class for all three, so that the compiler can inline it into {@link Deps}. */
+    /** One class for all of them, so that the compiler can inline it into {@link Deps}. */
     private final class Test implements Deps.Filter {
         private final Trait trait;
 
@@ -79,11 +89,12 @@ final class Ledger {
                 return isDoubtful(shard, stamp);
             }
             Fate fate = fate(shard, stamp);
-            return trait == Trait.LOST ? fate == Fate.LOST : fate != Fate.SAVED;
+            return trait == Trait.UNSAVED ? fate != Fate.SAVED : fate == (trait == Trait.LOST ? Fate.LOST : Fate.OPEN);
         }
     }
 
     final Deps.Filter unsaved = new Test(Trait.UNSAVED);
+    final Deps.Filter open = new Test(Trait.OPEN);
     final Deps.Filter lost = new Test(Trait.LOST);
 
     /** Of unsaved records, those that are lost or may well be. */
@@ -104,15 +115,29 @@ final class Ledger {
     /** The last saved stamp of terms that are over, by {@link #termKey}. */
     private final Long2LongOpenHashMap cuts = new Long2LongOpenHashMap();
 
-    /** Counts the advances of this node's own shards. For each of them and each peer: the count when it last moved or heard. */
-    private long advances;
+    /** The highest stamp known to be saved in terms that {@link #saved} has left behind, by {@link #termKey}. */
+    private final Long2LongOpenHashMap savedEarlier = new Long2LongOpenHashMap();
 
-    private final Int2LongLinkedOpenHashMap advancedAt = new Int2LongLinkedOpenHashMap();
-    private final Long2LongOpenHashMap heardAt = new Long2LongOpenHashMap();
+    /** For each shard: the highest stamp that a peer owes a notice of, and when that head arrived. */
+    private long[] expected = {};
+
+    private long[] expectedAtNanos = {};
+
+    /** For each shard, the highest stamp that a returning head has brought. Its primary has hurried it. */
+    private long[] hurried = {};
 
     private final Long2ObjectLinkedOpenHashMap<LongArrayList> questions = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** For each peer, the terms to tell it of, as {@link #termKey}s, maybe repeated. */
     private final Long2ObjectLinkedOpenHashMap<LongArrayList> answers = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** For each shard, the number of the last message that named its present term. */
+    private int[] toldIn = {};
+
+    private int messages;
     private boolean flushDue;
+    private final Runnable flush = this::flush;
+    private Runnable onNews = () -> {};
 
     Ledger(Site site) {
         this.site = site;
@@ -120,19 +145,34 @@ final class Ledger {
         readTerms();
     }
 
+    /** Runs whenever some record's fate may have become known. */
+    void onNews(Runnable listener) {
+        onNews = listener;
+    }
+
     private Fate fate(int shard, long stamp) {
         int term = Stamp.term(stamp);
         if (Stamp.index(stamp) == 0 || (stamp <= saved[shard] && Stamp.term(saved[shard]) == term)) {
             return Fate.SAVED;
         }
-        return term == terms[shard] ? Fate.OPEN : fateInOtherTerm(shard, term, stamp);
+        return term == terms[shard] && term >= Stamp.term(saved[shard])
+                ? Fate.OPEN
+                : fateInOtherTerm(shard, term, stamp);
     }
 
     private Fate fateInOtherTerm(int shard, int term, long stamp) {
-        long cut = site.serves(shard) && term < site.shards().term(shard)
+        long cut = cut(shard, term);
+        if (stamp <= Math.max(cut, savedEarlier.get(termKey(shard, term)))) {
+            return Fate.SAVED;
+        }
+        return cut < 0 ? Fate.OPEN : Fate.LOST;
+    }
+
+    /** The term's last saved stamp, or -1 unless the term is known to be over. */
+    private long cut(int shard, int term) {
+        return site.serves(shard) && term < site.shards().term(shard)
                 ? site.shards().saved(shard, term)
                 : cuts.get(termKey(shard, term));
-        return cut < 0 ? Fate.OPEN : stamp <= cut ? Fate.SAVED : Fate.LOST;
     }
 
     private boolean isDoubtful(int shard, long stamp) {
@@ -144,32 +184,89 @@ final class Ledger {
     }
 
     /** A step: done if there are no records. Otherwise the strand is woken once all are saved or one is lost. */
-    boolean decided(Strand strand, Deps open) {
-        if (open.isEmpty()) {
+    boolean decided(Strand strand, Deps records) {
+        return decided(strand, records, Need.URGENT);
+    }
+
+    boolean decided(Strand strand, Deps records, Need need) {
+        if (records.isEmpty()) {
             strand.vigil = null;
             return true;
         }
         if (strand.vigil == null) {
-            Vigil vigil = new Vigil(strand, site.loop.nanoTime());
+            long now = site.loop.nanoTime();
+            Vigil vigil = new Vigil(strand, now);
             strand.vigil = vigil;
-            vigil.open = open.size();
-            for (int i = 0; i < open.size(); i++) {
-                Watch watch = watch(open.shard(i));
-                watch.watchers.add(new Watcher(open.stamp(i), vigil, 0));
-                ask(open.shard(i), watch, open.stamp(i));
+            vigil.open = records.size();
+            for (int i = 0; i < records.size(); i++) {
+                int shard = records.shard(i);
+                long stamp = records.stamp(i);
+                boolean asks = !isExpected(shard, stamp, now) || (need == Need.URGENT && stamp > hurried[shard]);
+                Watch watch = watch(shard);
+                watch.watchers.add(new Watcher(stamp, vigil, 0, asks));
+                if (asks) {
+                    ask(shard, watch, stamp);
+                }
             }
+            hurryOwn(records);
         }
         return false;
     }
 
-    /** Asks about the records without waiting. If they are slow, threads keep clear of their shards until they are saved. */
-    void enquire(Deps deps, boolean slow) {
-        for (int i = 0; i < deps.size(); i++) {
-            if (fate(deps.shard(i), deps.stamp(i)) == Fate.OPEN) {
-                Watch watch = watch(deps.shard(i));
-                ask(deps.shard(i), watch, deps.stamp(i));
-                if (slow && watch.slowStamp == 0) {
-                    watch.slowStamp = deps.stamp(i);
+    /** Somebody waits, or soon will, for those of the records that this node has written. */
+    void hurryOwn(Deps records) {
+        for (int i = 0; i < records.size(); i++) {
+            if (site.serves(records.shard(i))) {
+                site.shards().hurry(records.shard(i));
+            }
+        }
+    }
+
+    /** A head has brought these records, and its sender owes a notice of them. */
+    void expect(Deps records, boolean returning) {
+        if (records.isEmpty()) {
+            return;
+        }
+        readTermsIfNew();
+        long now = site.loop.nanoTime();
+        for (int i = 0; i < records.size(); i++) {
+            int shard = records.shard(i);
+            long stamp = records.stamp(i);
+            if (stamp >= expected[shard]) {
+                expected[shard] = stamp;
+                expectedAtNanos[shard] = now;
+            }
+            if (returning && stamp > hurried[shard]) {
+                hurried[shard] = stamp;
+            }
+        }
+    }
+
+    private boolean isExpected(int shard, long stamp, long now) {
+        return stamp <= expected[shard]
+                && Stamp.term(stamp) == terms[shard]
+                && now - expectedAtNanos[shard] < LATE_NANOS;
+    }
+
+    /** Makes sure that this member will hear of the records. */
+    void askUnlessExpected(Deps records, long now) {
+        for (int i = 0; i < records.size(); i++) {
+            int shard = records.shard(i);
+            long stamp = records.stamp(i);
+            if (!isExpected(shard, stamp, now) && !site.serves(shard) && fate(shard, stamp) == Fate.OPEN) {
+                ask(shard, watch(shard), stamp);
+            }
+        }
+    }
+
+    /** Asks about records that are late. Threads keep clear of their shards until they are decided. */
+    void markSlow(Deps records) {
+        for (int i = 0; i < records.size(); i++) {
+            if (fate(records.shard(i), records.stamp(i)) == Fate.OPEN) {
+                Watch watch = watch(records.shard(i));
+                ask(records.shard(i), watch, records.stamp(i));
+                if (watch.slowStamp == 0) {
+                    watch.slowStamp = records.stamp(i);
                     slowShards++;
                 }
             }
@@ -189,7 +286,9 @@ final class Ledger {
         if (watch.askedOf != primary || stamp > watch.askedStamp || Stamp.term(stamp) != Stamp.term(watch.askedStamp)) {
             watch.askedOf = primary;
             watch.askedStamp = stamp;
-            post(questions, primary, shard, stamp);
+            LongArrayList pairs = post(questions, primary);
+            pairs.add(shard);
+            pairs.add(stamp);
         }
     }
 
@@ -201,37 +300,37 @@ final class Ledger {
             if (site.serves(shard) && fate(shard, stamp) != Fate.OPEN) {
                 answer(from, shard, Stamp.term(stamp));
             } else if (site.view().shards().primary(shard) == site.self) {
-                watch(shard).watchers.add(new Watcher(stamp, null, from));
+                watch(shard).watchers.add(new Watcher(stamp, null, from, false));
+                if (site.serves(shard)) {
+                    site.shards().hurry(shard);
+                }
             } // otherwise the asker is about to see the newer view, and will ask again
         }
     }
 
     private void answer(long member, int shard, int term) {
-        boolean over = term < site.shards().term(shard);
-        post(answers, member, 2L * shard + (over ? 1 : 0), site.shards().saved(shard, term));
+        post(answers, member).add(termKey(shard, term));
     }
 
-    /** The peer is being sent a message anyway, so it costs no write to say what this node has saved since the last. */
-    void gossip(long peer) {
-        long heard = heardAt.put(peer, advances);
-        if (heard != advances) {
-            advancedAt.int2LongEntrySet().fastForEach(entry -> {
-                if (entry.getLongValue() > heard) {
-                    post(answers, peer, 2L * entry.getIntKey(), saved[entry.getIntKey()]);
-                }
-            });
+    /** Sends the peer what is known here of the terms of these records. */
+    void tell(long peer, Deps records) {
+        LongArrayList keys = post(answers, peer);
+        for (int i = 0; i < records.size(); i++) {
+            keys.add(termKey(records.shard(i), Stamp.term(records.stamp(i))));
         }
     }
 
     void told(TellSaved tell) {
+        readTermsIfNew();
         long[] pairs = tell.pairs();
         for (int i = 0; i < pairs.length; i += 2) {
             int shard = (int) (pairs[i] >>> 1);
             if ((pairs[i] & 1) != 0) {
                 cuts.put(termKey(shard, Stamp.term(pairs[i + 1])), pairs[i + 1]);
+            } else if (pairs[i + 1] <= saved[shard] && Stamp.term(pairs[i + 1]) == Stamp.term(saved[shard])) {
+                continue;
             }
-            saved[shard] = Math.max(saved[shard], pairs[i + 1]);
-            resolve(shard);
+            learn(shard, pairs[i + 1]);
         }
     }
 
@@ -239,10 +338,18 @@ final class Ledger {
     void advanced(int shard) {
         if (site.serves(shard)) {
             readTermsIfNew();
-            saved[shard] = site.shards().saved(shard, site.shards().term(shard));
-            advancedAt.put(shard, ++advances);
-            resolve(shard);
+            learn(shard, site.shards().saved(shard, site.shards().term(shard)));
         }
+    }
+
+    private void learn(int shard, long stamp) {
+        long older = Math.min(stamp, saved[shard]);
+        saved[shard] = Math.max(stamp, saved[shard]);
+        if (older != 0 && Stamp.term(older) != Stamp.term(saved[shard])) {
+            savedEarlier.mergeLong(termKey(shard, Stamp.term(older)), older, Math::max);
+        }
+        resolve(shard);
+        onNews.run();
     }
 
     /** Wakes or answers whoever waits for a record whose fate is known now. */
@@ -263,7 +370,7 @@ final class Ledger {
             Fate fate = fate(shard, first.stamp);
             Vigil vigil = first.vigil;
             if (fate == Fate.OPEN) {
-                if (vigil != null) {
+                if (first.asks) {
                     ask(shard, watch, first.stamp);
                 }
                 return;
@@ -292,6 +399,10 @@ final class Ledger {
         if (terms.length != map.count()) {
             saved = new long[map.count()];
             terms = new int[map.count()];
+            expected = new long[map.count()];
+            expectedAtNanos = new long[map.count()];
+            hurried = new long[map.count()];
+            toldIn = new int[map.count()];
         }
         Arrays.setAll(terms, map::term);
     }
@@ -299,8 +410,6 @@ final class Ledger {
     /** A question may have gone to a node that has lost the shard since, even if it has it again now. */
     void viewChanged() {
         readTermsIfNew();
-        heardAt.keySet().removeIf((long peer) -> site.isGone(peer));
-        advancedAt.keySet().removeIf((int shard) -> !site.serves(shard));
         for (int shard : watches.keySet().toIntArray()) {
             Watch watch = watches.get(shard);
             if (site.view().shards().primary(shard) != site.self) {
@@ -324,6 +433,11 @@ final class Ledger {
         for (int shard : watches.keySet().toIntArray()) {
             Watch watch = watches.get(shard);
             watch.watchers.removeIf(watcher -> watcher.vigil != null && isOver(watcher.vigil, shard, now));
+            for (Watcher watcher : watch.watchers) {
+                if (watcher.vigil != null && now - watcher.vigil.sinceNanos > LATE_NANOS) {
+                    ask(shard, watch, watcher.stamp);
+                }
+            }
             if (watch.watchers.isEmpty() && watch.slowStamp == 0) {
                 watches.remove(shard);
             }
@@ -343,21 +457,12 @@ final class Ledger {
         return vigil.strand.death != null;
     }
 
-    /** Of two pairs for one shard and term, the higher stands for both. */
-    private void post(Long2ObjectLinkedOpenHashMap<LongArrayList> box, long member, long first, long stamp) {
-        LongArrayList pairs = box.computeIfAbsent(member, _ -> new LongArrayList());
-        for (int i = pairs.size() - 2; i >= Math.max(0, pairs.size() - 2 * MERGE_WINDOW); i -= 2) {
-            if (pairs.getLong(i) == first && Stamp.term(pairs.getLong(i + 1)) == Stamp.term(stamp)) {
-                pairs.set(i + 1, Math.max(stamp, pairs.getLong(i + 1)));
-                return;
-            }
-        }
-        pairs.add(first);
-        pairs.add(stamp);
+    private LongArrayList post(Long2ObjectLinkedOpenHashMap<LongArrayList> box, long member) {
         if (!flushDue) {
             flushDue = true;
-            site.loop.atBatchEnd(this::flush);
+            site.loop.atBatchEnd(flush);
         }
+        return box.computeIfAbsent(member, _ -> new LongArrayList());
     }
 
     private void flush() {
@@ -368,9 +473,32 @@ final class Ledger {
                     new AskSaved(questions.removeFirst().toLongArray()));
         }
         while (!answers.isEmpty()) {
-            site.send(
-                    answers.firstLongKey(), new TellSaved(answers.removeFirst().toLongArray()));
+            long peer = answers.firstLongKey();
+            long[] pairs = news(answers.removeFirst());
+            if (pairs.length > 0) {
+                site.send(peer, new TellSaved(pairs));
+            }
         }
+    }
+
+    /** The pairs of a {@link TellSaved} about these terms. */
+    private long[] news(LongArrayList keys) {
+        messages++;
+        LongArrayList pairs = new LongArrayList(2 * Math.min(keys.size(), saved.length));
+        for (int i = 0; i < keys.size(); i++) {
+            long key = keys.getLong(i);
+            int shard = (int) (key >>> 32);
+            int term = (int) key;
+            boolean newest = term == Stamp.term(saved[shard]);
+            long cut = newest && term == terms[shard] ? -1 : cut(shard, term);
+            long stamp = cut >= 0 ? cut : newest ? saved[shard] : savedEarlier.get(key);
+            if (stamp != 0 && !(newest && toldIn[shard] == messages)) {
+                toldIn[shard] = newest ? messages : toldIn[shard];
+                pairs.add(2L * shard + (cut >= 0 ? 1 : 0));
+                pairs.add(stamp);
+            }
+        }
+        return pairs.toLongArray();
     }
 
     private static long termKey(int shard, int term) {

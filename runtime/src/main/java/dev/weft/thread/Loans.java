@@ -264,9 +264,6 @@ final class Loans {
                 stamp = 1;
                 if (current) {
                     lent.remove(write.ref());
-                    // The borrower's last record may not be saved yet.
-                    site.causality.saw(
-                            site.cells.open(write.ref(), shard), site.shards().written(shard));
                     site.wakeStalled();
                 }
             } else if (current && site.takesWrites(shard)) {

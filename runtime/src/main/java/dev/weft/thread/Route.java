@@ -61,11 +61,6 @@ final class Route {
         delayed = true;
     }
 
-    /** The thread has waited since it found the owner. If that took long, it comes off the call's patience. */
-    void waited() {
-        delayed |= site.loop.nanoTime() - sinceNanos > Limits.TICK_NANOS;
-    }
-
     /** As {@link #find}, on the member that the operation starts from. */
     boolean setOut() {
         if (strand.watched) {

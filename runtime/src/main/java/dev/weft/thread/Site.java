@@ -67,6 +67,7 @@ final class Site implements Messenger {
     final Cells cells;
     final Loans loans;
     final Ledger ledger;
+    final SaveNotices notices;
     final Trouble trouble;
     final Deadlines deadlines;
     final Vouchers vouchers;
@@ -92,11 +93,11 @@ final class Site implements Messenger {
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
+        this.notices = new SaveNotices(loop, ledger);
         this.silences = new Silences(this);
         this.trouble = new Trouble(this);
         this.deadlines = new Deadlines(this);
         this.vouchers = new Vouchers(this);
-        causality.viewChanged(view());
         loop.schedule(Limits.TICK_NANOS, this::tick);
         fence.viewChanged(view());
     }
@@ -130,7 +131,9 @@ final class Site implements Messenger {
 
     long write(int shard, Ref ref, byte @Nullable [] value) {
         exports.beforeWrite(shard, ref);
-        return shards().write(shard, ref, value);
+        long stamp = shards().write(shard, ref, value);
+        causality.wrote(shard, ref, stamp);
+        return stamp;
     }
 
     /** Whether a thread would fail if this member left now. */
@@ -234,7 +237,6 @@ final class Site implements Messenger {
     void viewChanged(View before, View now) {
         interrupts.viewChanged(now);
         ledger.viewChanged();
-        causality.viewChanged(now);
         cells.viewChanged(before.shards(), now.shards());
         fence.viewChanged(now);
         loans.viewChanged();
@@ -259,6 +261,7 @@ final class Site implements Messenger {
         setLapsed(!membership.leased());
         silences.tick();
         fence.tick();
+        notices.tick();
         ledger.tick();
         trouble.tick();
         deadlines.tick();

@@ -90,6 +90,7 @@ public final class ThreadRuntime implements Threads {
         @Override
         public void serving(int shard, byte @Nullable [] note) {
             current.ifPresent(site -> {
+                site.causality.serving(shard);
                 site.loans.serving(shard, note);
                 site.ledger.advanced(shard);
                 site.wakeStalled();

@@ -67,6 +67,11 @@ final class Flight implements Runnable {
         ended.add(this);
     }
 
+    /** Whether none of its latency can hide in a quote's delay. */
+    boolean isTimedWhole() {
+        return fate == Fate.NONE || fate == Fate.MEET;
+    }
+
     boolean failed() {
         return thrown instanceof ThreadFailedError;
     }

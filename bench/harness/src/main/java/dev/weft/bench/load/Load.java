@@ -50,6 +50,7 @@ final class Load {
     private long lastEndNanos = beginNanos;
     private long reportedNanos = beginNanos;
     private long endedSinceReport;
+    private Latencies recent = new Latencies();
 
     Load(Step step, Planner planner, Trips trips, Tally tally, @Nullable DispatcherLink dispatcher) {
         this.step = step;
@@ -135,7 +136,6 @@ final class Load {
 
     private void collect(long now) throws IOException {
         for (Flight flight; (flight = ended.poll()) != null; ) {
-
             Flight last = live.removeLast();
             if (last != flight) {
                 last.index = flight.index;
@@ -148,6 +148,9 @@ final class Load {
                 trips.finished(flight.trip);
                 lastEndNanos = now;
                 endedSinceReport++;
+                if (flight.isTimedWhole()) {
+                    recent.add(Math.max(0, flight.endNanos - flight.idealEndNanos));
+                }
             }
         }
         if (dispatcher != null) {
@@ -189,14 +192,17 @@ final class Load {
         if (now - reportedNanos >= REPORT_NANOS) {
             System.err.printf(
                     Locale.ROOT,
-                    "weft: %4d s  %.0f plans/s, %d live, %d failed and %d violations so far%n",
+                    "weft: %4d s  %.0f plans/s, p50 %.0f ms, p99 %.0f ms, %d live, %d failed and %d violations so far%n",
                     Math.round((now - step.fromNanos()) / 1e9),
                     endedSinceReport * 1e9 / (now - reportedNanos),
+                    recent.millisAt(50),
+                    recent.millisAt(99),
                     live.size(),
                     scorer.result().failed,
                     scorer.result().violations.count());
             reportedNanos = now;
             endedSinceReport = 0;
+            recent = new Latencies();
         }
     }
 }

@@ -49,8 +49,8 @@ final class Scorer {
         // A plan that met a fault on its way out has its answer put off, so it is excused by when it set out.
         boolean excused = flight.fate == Flight.Fate.MEET
                 && step.countedNanos(flight.dueNanos, flight.dueNanos + StepResult.LATE_NANOS) < 0;
-        boolean whole = flight.fate == Flight.Fate.NONE || flight.fate == Flight.Fate.MEET;
-        scoreLatency(flight.idealEndNanos, flight.endNanos, excused, whole ? result.whole : result.partial);
+        scoreLatency(
+                flight.idealEndNanos, flight.endNanos, excused, flight.isTimedWhole() ? result.whole : result.partial);
     }
 
     /** A plan that the overloaded driver never started counts with its wait so far. */

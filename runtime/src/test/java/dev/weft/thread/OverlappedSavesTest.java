@@ -1,0 +1,102 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.COUNTER;
+import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Stamp;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Return;
+import dev.weft.thread.Message.TellSaved;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** When a head leaves a node ahead of its saves, and how the news follows it. */
+@Timeout(60)
+class OverlappedSavesTest {
+    private static final ThreadId VISITOR = new ThreadId(PEER, 1);
+
+    @Test
+    void aReturnToAMonitorsHolderLeavesAheadOfItsSaveAndTheNoticeFollowsUnasked() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            prepareUnsavedWrite(node);
+            callHoldingAMonitor(node, VISITOR);
+            Deps deps = ((Return) node.next(Return.class)).baggage().deps();
+            assertThat(deps.size()).isEqualTo(1);
+
+            node.holdSaves(false);
+            long[] pairs;
+            do {
+                pairs = ((TellSaved) node.next(TellSaved.class)).pairs();
+            } while (pairs[1] < deps.stamp(0));
+            assertThat(pairs).containsExactly(0, deps.stamp(0));
+        }
+    }
+
+    @Test
+    void aReturnThatHasNothingToOverlapWithWaitsForItsSave() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            prepareUnsavedWrite(node);
+            node.hearCall(VISITOR, 0);
+            while (node.written() != 1) {
+                node.awaitTicks(1);
+            }
+            node.awaitTicks(3);
+            assertThat(node.hasSent(Return.class)).isFalse();
+            node.holdSaves(false);
+            assertThat(((Return) node.next(Return.class)).baggage().deps().isEmpty())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aReaderDependsOnTheUnsavedWriteOfAnObjectThatHasLeftTheHeap() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            prepareUnsavedWrite(node);
+            callHoldingAMonitor(node, VISITOR);
+            long stamp = ((Return) node.next(Return.class)).baggage().deps().stamp(0);
+            node.underLock(site -> assertThat(site.cells.get(COUNTER)).isNull());
+
+            node.method = frame -> ((Counter) frame.body()).value;
+            callHoldingAMonitor(node, new ThreadId(PEER, 2));
+            Return read = (Return) node.next(Return.class);
+            assertThat(read.reply().payload()).containsExactly(1);
+            assertThat(read.baggage().deps().stamp(0)).isEqualTo(stamp);
+        }
+    }
+
+    @Test
+    void anObjectIsHotWhileItIsWrittenOften() {
+        RecentWrites recent = new RecentWrites();
+        long now = 0;
+        for (int i = 1; i <= 100; i++, now += 50 * Limits.MILLI) {
+            recent.wrote(0, COUNTER, Stamp.of(1, i), now);
+        }
+        assertThat(recent.isHot(0, COUNTER, now)).isFalse();
+        for (int i = 101; i <= 200; i++, now += 5 * Limits.MILLI) {
+            recent.wrote(0, COUNTER, Stamp.of(1, i), now);
+        }
+        assertThat(recent.isHot(0, COUNTER, now)).isTrue();
+        assertThat(recent.isHot(0, COUNTER, now + 1_000 * Limits.MILLI)).isFalse();
+        assertThat(recent.stamp(0, COUNTER)).isEqualTo(Stamp.of(1, 200));
+    }
+
+    private static void prepareUnsavedWrite(LoneNode node) throws Exception {
+        ended(node.call()); // makes the counter
+        node.holdSaves(true);
+        node.method = frame -> {
+            frame.written |= 1;
+            ((Counter) frame.body()).value = 1;
+            return 0;
+        };
+    }
+
+    private static void callHoldingAMonitor(LoneNode node, ThreadId thread) {
+        Footprint footprint = new Footprint(1);
+        footprint.push(PEER, 77);
+        node.hear(new Call(thread, 1, 0, footprint, LoneNode.NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY));
+    }
+}

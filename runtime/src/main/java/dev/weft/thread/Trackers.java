@@ -48,6 +48,7 @@ final class Trackers {
         return view.members().stream()
                 .filter(View.Member::isNode)
                 .mapToLong(View.Member::incarnation)
+                .distinct()
                 .sorted()
                 .toArray();
     }

@@ -6,6 +6,7 @@ import dev.weft.local.UserError;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
+import dev.weft.thread.OutOfMemory;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -51,6 +52,7 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        Thread.setDefaultUncaughtExceptionHandler(OutOfMemory::uncaught);
         ClusterConfig config = dir.config();
         Hosts.requireUsable(listen, config);
         MemberOptions options = MemberOptions.node(

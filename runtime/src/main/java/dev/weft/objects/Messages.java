@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.thread.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -52,6 +53,7 @@ final class Messages {
 
     /** If the throwable cannot travel, a refusal that describes it goes instead. */
     byte[] threw(Throwable thrown) {
+        OutOfMemory.inApplication(thrown);
         String what = "the exception " + thrown.getClass().getName();
         try {
             return reply(THREW, thrown, what);

@@ -258,6 +258,7 @@ final class Calls {
     }
 
     private static Reply refusal(Strand strand, Throwable thrown) {
+        OutOfMemory.inRuntime(thrown);
         strand.checkAlive();
         return Reply.of(
                 Reply.Kind.REFUSED, thrown instanceof RefusedError ? "" + thrown.getMessage() : thrown.toString());

@@ -15,6 +15,7 @@ final class CurrentSite {
     private final List<Thread> awaitingSite = new ArrayList<>();
     private @Nullable Site site;
     private boolean expelledBefore;
+    private boolean closed;
     private String lastExpulsion = "this process has not joined the cluster";
 
     CurrentSite(Loop loop) {
@@ -34,6 +35,13 @@ final class CurrentSite {
         expelledBefore = true;
         ifPresent(ended -> ended.expel(reason));
         site = null;
+    }
+
+    /** There will be no next incarnation, and no timer to end a wait for one. */
+    void close() {
+        closed = true;
+        end("this process has left the cluster");
+        awaitingSite.forEach(LockSupport::unpark);
     }
 
     @Nullable
@@ -67,7 +75,7 @@ final class CurrentSite {
                     if (site != null) {
                         return action.apply(site);
                     }
-                    if (loop.nanoTime() - deadline >= 0) {
+                    if (closed || loop.nanoTime() - deadline >= 0) {
                         throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);
                     }
                 }

@@ -73,7 +73,12 @@ final class Origin {
     /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */
     Strand chore(Consumer<Strand> work) {
         return spawn("weft-chore", strand -> () -> {
-            work.accept(strand);
+            try {
+                work.accept(strand);
+            } catch (OutOfMemoryError e) {
+                OutOfMemory.inRuntime(e);
+                throw e;
+            }
             return null;
         });
     }
@@ -108,6 +113,7 @@ final class Origin {
                 }
             }
         } catch (Throwable e) {
+            OutOfMemory.inApplication(e);
             thrown = e;
         }
         finish(strand, value, thrown);

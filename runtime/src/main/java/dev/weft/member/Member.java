@@ -9,6 +9,7 @@ import dev.weft.model.Address;
 import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
 import dev.weft.objects.AppCode;
+import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
 import dev.weft.store.LogStore;
@@ -53,12 +54,13 @@ public final class Member implements AutoCloseable {
         AppCode app = options.app();
         Profile profile = new Profile(
                 options.name(), options.machine(), store != null, address, app.digest(), LinuxProcesses.self());
+        KnownClasses known = KnownClasses.open(options.dataDir(), app);
         Layers layers = Layers.of(
                 loop, network, store, options.config().controllers(), profile, new LinuxProcesses(), new Random());
         membership = layers.membership();
         MonitorNames names = new MonitorNames(options.config().credentials().secret());
         threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
-            space = new ObjectSpace(app, runtime, options.name());
+            space = new ObjectSpace(app, runtime, options.name(), known);
             space.install();
             return space.application();
         });

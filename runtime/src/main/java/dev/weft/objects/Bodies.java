@@ -63,6 +63,7 @@ final class Bodies implements Application {
     @Override
     public Object construct(Frame frame) throws Throwable {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
+        space.knownClasses.requireNoOrphans(identity.type, space.threads);
         identity.constructing = true;
         try {
             Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
@@ -83,10 +84,7 @@ final class Bodies implements Application {
         Object body = identity.type.blank(identity);
         identity.body = body;
         bind.accept(body);
-        catalog.filling(body, () -> {
-            values.load(body, state);
-            return 0;
-        });
+        catalog.loading(body, () -> values.load(body, state));
         return body;
     }
 

@@ -4,6 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.values.FormerNames;
 import dev.weft.values.Roster;
 import dev.weft.values.Values;
 import dev.weft.wire.Bytes;
@@ -45,6 +46,20 @@ final class Catalog implements Values.References {
         return type;
     }
 
+    /** Reads state into a new body, whose transient fields' initialisers may call its methods. */
+    void loading(Object body, Runnable read) {
+        Identity identity = Identity.require(body);
+        identity.loader = identity.type.hasTransients() ? Thread.currentThread() : null;
+        try {
+            filling(body, () -> {
+                read.run();
+                return 0;
+            });
+        } finally {
+            identity.loader = null;
+        }
+    }
+
     /** Reads state into a body. Its inner objects and lambdas get the body back, not a handle to it. */
     long filling(Object body, LongSupplier read) {
         Identity identity = Identity.require(body);
@@ -55,7 +70,12 @@ final class Catalog implements Values.References {
 
     private SharedType find(String name) {
         try {
-            return SharedType.of(Class.forName(name, false, loader));
+            SharedType type = SharedType.of(Class.forName(FormerNames.current(loader, name), false, loader));
+            if (!type.storedName.equals(name)) {
+                throw new RefusedError("The shared class " + name + " was first called " + type.storedName
+                        + ", says this process. Give every node and client the same @RenamedFrom, oldest name first.");
+            }
+            return type;
         } catch (ClassNotFoundException e) {
             throw new RefusedError("The shared class " + name + " is not among this process's classes. Give every node"
                     + " and client a jar that has it.");

@@ -48,7 +48,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public List<String> keys(Class<?> type) {
-        return threads.refs(SharedType.of(type).type.getName()).stream()
+        return threads.refs(SharedType.of(type).storedName).stream()
                 .map(Ref::key)
                 .sorted()
                 .toList();

@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
+import dev.weft.values.IdentityHashes;
 import dev.weft.values.Markers;
 import dev.weft.values.Writes;
 import java.lang.invoke.MethodHandle;
@@ -67,7 +68,12 @@ public final class Hooks {
         Statics.repeatRefusal(shared);
     }
 
-    public static void constant(@Nullable Object value, Class<?> owner) {
+    public static void enumConstant(Enum<?> constant) {
+        IdentityHashes.fixEnum(constant);
+    }
+
+    public static void constant(@Nullable Object value, Class<?> owner, String field) {
+        IdentityHashes.fixStatic(value, field);
         Constants.announce(value, owner);
     }
 

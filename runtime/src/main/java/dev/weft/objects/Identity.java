@@ -45,6 +45,10 @@ public final class Identity {
 
     private int lookups;
 
+    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
+    @Nullable
+    Thread loader;
+
     /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
     byte @Nullable [] enrolled;
 
@@ -81,6 +85,9 @@ public final class Identity {
     /** The calling thread's innermost frame, if that is in this very body. */
     @Nullable
     Frame findFrame() {
+        if (loader != null && loader == Thread.currentThread()) {
+            return Hooks.frameIn(null);
+        }
         Frame frame = body == null ? null : ObjectSpace.frame();
         if (frame == null || !frame.ref().equals(ref) || frame.body() != body) {
             return null;

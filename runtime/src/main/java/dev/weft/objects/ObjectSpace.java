@@ -20,10 +20,17 @@ public final class ObjectSpace implements AutoCloseable {
     final Escapes escapes;
     final Sweeper sweeper;
     final Bodies bodies;
+    final KnownClasses knownClasses;
     private final Backend backend;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
     public ObjectSpace(AppCode code, Threads threads, String nodeName) {
+        this(code, threads, nodeName, KnownClasses.NONE);
+    }
+
+    /** For a node. */
+    public ObjectSpace(AppCode code, Threads threads, String nodeName, KnownClasses knownClasses) {
+        this.knownClasses = knownClasses;
         Catalog catalog = new Catalog(code.loader(), id -> new ThreadHandle<>(this, id, null));
         Values values = new ValueCodec(code.loader(), catalog);
         this.threads = threads;

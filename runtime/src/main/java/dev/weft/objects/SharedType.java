@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.spi.SharedClasses;
 import dev.weft.values.Fields;
+import dev.weft.values.FormerNames;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -40,6 +41,10 @@ public final class SharedType {
     };
 
     final Class<?> type;
+
+    /** The name in its objects' refs, which a rename does not change. */
+    final String storedName;
+
     final byte[] prefix;
 
     /** False if its fields hold only numbers, JDK values and arrays of them. */
@@ -63,7 +68,8 @@ public final class SharedType {
 
     private SharedType(Class<?> type) {
         this.type = type;
-        this.prefix = Ref.prefix(type.getName());
+        this.storedName = FormerNames.first(type);
+        this.prefix = Ref.prefix(storedName);
         Constructor<?> plain = SharedClasses.constructor(type);
         Statics.initialise(type);
         try {
@@ -173,6 +179,10 @@ public final class SharedType {
     @Nullable
     Operation operation(long id) {
         return byId.get(id);
+    }
+
+    boolean hasTransients() {
+        return !transients.isEmpty();
     }
 
     Object construct() throws Throwable {

@@ -16,6 +16,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an application's class files, for what reflection does not tell. */
@@ -29,6 +30,22 @@ final class ClassFiles {
 
     static @Nullable ClassModel maybeOf(String internalName, ClassLoader loader) {
         return maybeParse(loader.getResourceAsStream(internalName + ".class"));
+    }
+
+    /** The class and its superclasses, short of the JDK's. */
+    static List<ClassModel> chain(Class<?> type) {
+        return Stream.<Class<?>>iterate(type, level -> level != null && !Internals.isJdk(level), Class::getSuperclass)
+                .flatMap(level -> Stream.ofNullable(level.isHidden() || level.isArray() ? null : maybeOf(level)))
+                .toList();
+    }
+
+    /** Whether the class has another version than Object's of that method. */
+    static boolean overrides(Class<?> type, String method, Class<?>... parameters) {
+        try {
+            return type.getMethod(method, parameters).getDeclaringClass() != Object.class;
+        } catch (NoSuchMethodException e) {
+            throw Internals.unchecked(e);
+        }
     }
 
     private static @Nullable ClassModel maybeParse(@Nullable InputStream in) {
@@ -55,10 +72,10 @@ final class ClassFiles {
         return method.methodName().equalsString(ConstantDescs.INIT_NAME);
     }
 
-    static boolean assigns(CodeElement element, Field field) {
+    static boolean assigns(CodeElement element, String field) {
         return element instanceof FieldInstruction access
                 && access.opcode() == Opcode.PUTFIELD
-                && access.name().equalsString(field.getName());
+                && access.name().equalsString(field);
     }
 
     /** Whether only constructors assign the field.   */
@@ -76,6 +93,6 @@ final class ClassFiles {
                 || model.methods().stream()
                         .filter(method -> type != field.getDeclaringClass() || !isConstructor(method))
                         .flatMap(method -> code(method).stream())
-                        .anyMatch(element -> assigns(element, field));
+                        .anyMatch(element -> assigns(element, field.getName()));
     }
 }

@@ -52,9 +52,7 @@ public final class Constants {
 
     /** A class's initialiser is putting the value in one of its static final fields. */
     public static void announce(@Nullable Object value, Class<?> owner) {
-        if (value != null
-                && !value.getClass().isArray()
-                && (value.getClass() == Object.class || !Internals.isJdk(value.getClass()))) {
+        if (value != null && mayBeConstant(value)) {
             ANNOUNCED.get(value.getClass()).updateAndGet(known -> {
                 IdentityHashMap<Object, Class<?>> more = new IdentityHashMap<>(known);
                 more.putIfAbsent(value, owner);
@@ -63,15 +61,19 @@ public final class Constants {
         }
     }
 
-    /** Whether objects of this class are told apart by identity alone, and cannot change. */
+    static boolean mayBeConstant(Object value) {
+        return !value.getClass().isArray() && (value.getClass() == Object.class || !Internals.isJdk(value.getClass()));
+    }
+
+    /** Whether objects of this class cannot change, and have nothing but their identity to be told apart by. */
     static boolean mayBeSentinel(Class<?> type, Collection<Slot> slots) {
-        try {
-            return (type == Object.class || !Internals.isJdk(type))
-                    && slots.stream().allMatch(slot -> Modifier.isFinal(slot.field.getModifiers()))
-                    && type.getMethod("equals", Object.class).getDeclaringClass() == Object.class;
-        } catch (NoSuchMethodException e) {
-            throw Internals.unchecked(e);
-        }
+        return (type == Object.class || !Internals.isJdk(type))
+                && slots.stream().allMatch(slot -> Modifier.isFinal(slot.field.getModifiers()))
+                && (slots.isEmpty() || !hasEquals(type));
+    }
+
+    private static boolean hasEquals(Class<?> type) {
+        return ClassFiles.overrides(type, "equals", Object.class);
     }
 
     /** The kind that writes the value as a name, or else {@code plain}. */
@@ -110,6 +112,9 @@ public final class Constants {
             throw Internals.unchecked(e);
         }
         if (value == null || !(kinds.of(value.getClass()) instanceof ObjectKind kind && kind.mayBeSentinel)) {
+            return null;
+        }
+        if (hasEquals(kind.type) && !Comparisons.isCompared(field.getDeclaringClass(), field.getName())) {
             return null;
         }
         for (Slot slot : kind.references) {

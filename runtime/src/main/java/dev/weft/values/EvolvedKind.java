@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -39,7 +40,7 @@ final class EvolvedKind extends Kind {
     private final Map<String, String> lookalikes = new HashMap<>();
 
     private EvolvedKind(Layout savedLayout, ObjectKind today, SortedMap<String, Entry> written) {
-        super(today.layout.withFields(written.values()), SETTLES);
+        super(today.layout.withFields(written.values()), SETTLES | (today.is(HOOKED) ? HOOKED : 0));
         this.today = today;
         this.saved = savedLayout.fields();
         this.savedReferences = referencesIn(saved);
@@ -59,12 +60,14 @@ final class EvolvedKind extends Kind {
                 }
             }
         }
+        Constructors constructors = new Constructors(today.type);
         // In the order of the source, since one initialiser may use another's field.
         for (Field field : Internals.fields(today.type)) {
             for (String name : added.keySet()) {
                 Slot slot = Objects.requireNonNull(today.slots.get(name));
                 if (slot.field.equals(field)) {
-                    Initialisers.ofAdded(field).ifPresent(initialisers::add);
+                    Optional.ofNullable(Initialisers.maybeOfAdded(constructors, field))
+                            .ifPresent(initialisers::add);
                 }
             }
         }
@@ -167,6 +170,16 @@ final class EvolvedKind extends Kind {
         }
         initialisers.forEach(initialiser -> initialiser.accept(node));
         today.initialiseTransients(node);
+    }
+
+    @Override
+    boolean keepsHashes() {
+        return today.keepsHashes();
+    }
+
+    @Override
+    Object resolve(Object copy) {
+        return today.resolve(copy);
     }
 
     @Override

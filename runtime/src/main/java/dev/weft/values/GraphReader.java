@@ -27,6 +27,7 @@ final class GraphReader implements Roster {
     private int typeCount;
     private @Nullable List<String> longStrings;
     private @Nullable List<Node> unsettled;
+    private @Nullable List<Node> settledEarly;
     private @Nullable List<Object> carried;
     private boolean sharesObjects;
 
@@ -66,6 +67,7 @@ final class GraphReader implements Roster {
         @Nullable Object[] roots = parts(in.count());
         walk(new Node(null, Roots.KIND, roots, roots));
         if (unsettled != null) {
+            unsettled.addAll(0, settledEarly == null ? List.of() : settledEarly);
             settle(unsettled);
         }
         return roots;
@@ -119,8 +121,12 @@ final class GraphReader implements Roster {
     /** Returns the node whose parts come next. */
     private Node readPart(Node parent, int part) {
         int tag = in.count();
+        if (tag == Tag.HASHED) {
+            int hash = in.i32();
+            return open(parent, part, type(in.count()), hash);
+        }
         if (tag >= Tag.NEW_TYPE) {
-            return open(parent, part, type(tag));
+            return open(parent, part, type(tag), 0);
         }
         parent.parts[part] = switch (tag) {
             case Tag.NULL -> null;
@@ -173,7 +179,7 @@ final class GraphReader implements Roster {
         return types[tag - Tag.FIRST_TYPE];
     }
 
-    private Node open(Node parent, int part, Descriptor type) {
+    private Node open(Node parent, int part, Descriptor type, int hash) {
         int length = in.count();
         In head = new In(in.array(), in.skip(length), length);
         Kind kind = isWanted(parent, part, type) ? type.kind(kinds) : type.unread;
@@ -186,11 +192,17 @@ final class GraphReader implements Roster {
         @Nullable Object[] parts = parts(in.count());
         int number = objects.size();
         Object value = kind.create(head, parts.length, this);
+        if (hash != 0) {
+            IdentityHashes.give(value, hash);
+        }
         Object inUse = reuse == null ? null : reuse.objects[number];
         Node node = new Node(parent, kind, inUse == null ? value : inUse, parts);
         node.head = head;
         node.leftAlone = reuse != null && inUse != null && !reuse.refill.get(number);
-        node.isNew = live == null || (reuse != null && inUse == null && number > 0);
+        node.isReused = inUse != null;
+        node.isNew = live == null || (inUse == null && number > 0 && (reuse != null || kind.is(Kind.HOOKED)));
+        node.number = number;
+        node.firstUnsettled = unsettled == null ? 0 : unsettled.size();
         if (live != null && number == 0) {
             node.self = live;
         }
@@ -217,6 +229,34 @@ final class GraphReader implements Roster {
                 unsettled = new ArrayList<>();
             }
             unsettled.add(node);
+        }
+        if (node.kind.is(Kind.HOOKED) && !node.isReused) {
+            resolve(node);
+        }
+    }
+
+    /**
+     * A hook needs the object's parts, so those are settled now, and again with the rest in case they are in a cycle.
+     * As in Java's serialisation, a part that refers back to the object keeps the unresolved one.
+     */
+    private void resolve(Node node) {
+        if (unsettled != null) {
+            List<Node> own = unsettled.subList(node.firstUnsettled, unsettled.size());
+            settledEarly = settledEarly == null ? new ArrayList<>() : settledEarly;
+            for (Node part : own) {
+                try {
+                    part.kind.settle(part);
+                } catch (RuntimeException _) {
+                    // It may depend on an object that is still empty. If not, it throws again at the end.
+                }
+            }
+            settledEarly.addAll(own);
+            own.clear();
+        }
+        Object resolved = node.kind.resolve(node.value);
+        if (resolved != node.value) {
+            IdentityHashes.give(resolved, System.identityHashCode(node.value));
+            replace(node, resolved);
         }
     }
 
@@ -281,9 +321,9 @@ final class GraphReader implements Roster {
         return wanted.get(objects.size());
     }
 
-    /** Puts a constant in the place of the node's value, which has no object among its parts and so is the last. */
+    /** Puts another object in the place of the node's value. */
     void replace(Node node, Object constant) {
-        objects.set(objects.size() - 1, constant);
+        objects.set(node.number, constant);
         Objects.requireNonNull(node.parent).parts[node.index] = constant;
     }
 

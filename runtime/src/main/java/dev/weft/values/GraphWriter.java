@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,17 @@ final class GraphWriter implements Roster {
     /** The most places that a graph's ArrayBlockingQueues may have: empty ones take memory, but no bytes. */
     static final int MAX_QUEUE_PLACES = 1 << 22;
 
+    /** Which of the objects that hash by identity are written with their hash codes. */
+    enum Hashes {
+        NONE,
+        /**
+         * Those inside an object that {@link HashUse#keepsHashes keeps hashes}. A call has no more, since many copies of
+         * one argument would all collide in the tables of whoever keeps them.
+         */
+        KEPT,
+        ALL
+    }
+
     final Out out;
     final Kinds kinds;
 
@@ -26,6 +38,8 @@ final class GraphWriter implements Roster {
 
     /** False to write {@link ValueConstants} and {@link Markers} as any other values. */
     boolean namesValues = true;
+
+    Hashes hashes = Hashes.NONE;
 
     /** Records what is written. */
     @Nullable
@@ -42,6 +56,11 @@ final class GraphWriter implements Roster {
     private @Nullable Map<String, Integer> longStrings;
     private @Nullable List<Object> carried;
     private @Nullable KeyCheck keys;
+    private @Nullable List<ObjectKind> untried;
+
+    /** An object that keeps hashes refers to one that was written before it, and so without them. */
+    private boolean lacksHashes;
+
     private long queuePlaces;
     private Node top;
     private boolean isSequel;
@@ -74,15 +93,29 @@ final class GraphWriter implements Roster {
 
     /** As {@link #writeValues}, for arguments or a result. */
     void writeCall(String what) {
+        int start = out.size();
         isCall = true;
+        hashes = hashes == Hashes.NONE ? Hashes.KEPT : hashes;
         writeValues(what);
+        if (lacksHashes) {
+            out.truncate(start);
+            GraphWriter again = new GraphWriter(kinds, out, limit, top.parts);
+            again.hashes = Hashes.ALL;
+            again.writeCall(what);
+        } else if (untried != null) {
+            new GraphReader(kinds, new In(out.array(), start, out.size() - start)).readValues();
+            untried.forEach(kind -> kind.isUntried = false);
+        }
     }
 
     /** Writes the fields of the only root, which is a shared object's body. */
     void writeBody(Object body, ObjectKind kind) {
+        int start = out.size();
         out.u8(Tag.VERSION).u8(1);
         try {
             isState = true;
+            hashes = Hashes.ALL;
+            checkTransients(body, kind);
             top.begun = 1;
             // The body takes number 0 under another identity: a field that holds it holds a reference.
             objects.numberOrAdd(this);
@@ -98,6 +131,10 @@ final class GraphWriter implements Roster {
             if (carried != null) {
                 kinds.carriedBy.put(body, carried);
             }
+            if (untried != null) {
+                new GraphReader(kinds, new In(out.array(), start, out.size() - start)).readBody(kind.scratch());
+                untried.forEach(tried -> tried.isUntried = false);
+            }
         } catch (Unfit e) {
             throw e.refusal("cannot save " + body.getClass().getName() + top.path(top.begun - 1));
         }
@@ -110,6 +147,7 @@ final class GraphWriter implements Roster {
         sequel.longStrings = longStrings;
         sequel.tape = record;
         sequel.isSequel = true;
+        sequel.hashes = hashes;
         return sequel;
     }
 
@@ -120,7 +158,7 @@ final class GraphWriter implements Roster {
         isState = true;
         walk();
         isState = false;
-        spoilIf(keys != null || carried != null);
+        spoilIf(keys != null || carried != null || untried != null);
     }
 
     /** How many objects and long strings it has numbered, with its sequels. */
@@ -185,18 +223,44 @@ final class GraphWriter implements Roster {
                 keys = keys == null ? new KeyCheck() : keys;
                 keys.note(top);
             }
+            if ((isState || isCall) && kind instanceof ObjectKind object && object.dropsFields) {
+                checkTransients(value, object);
+            }
             if (isCall && kind.hasIdentity && isBare() && Refusals.isMeetingPlace(value.getClass())) {
                 throw Refusals.ofMeetingPlace(value.getClass());
             }
             int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
             if (number >= 0) {
                 out.u8(Tag.SAME_OBJECT).varint(number);
+                lacksHashes |= hashes == Hashes.KEPT && number < top.keeper;
                 if (tape != null) {
                     tape.lastMentioned = Math.max(tape.lastMentioned, number);
                 }
             } else {
+                if (kind.hasIdentity && needsHash(value, kind)) {
+                    out.u8(Tag.HASHED).i32(System.identityHashCode(value));
+                }
                 open(value, kind);
             }
+        }
+    }
+
+    private boolean needsHash(Object value, Kind kind) {
+        if (hashes == Hashes.NONE || (hashes == Hashes.KEPT && top.keeper < 0) || kind instanceof ArrayKind) {
+            return false;
+        }
+        HashUse use = kind instanceof ObjectKind object ? object.hashUse : HashUse.of(value.getClass());
+        // A collection's own nodes are no keys.
+        return use.byIdentity() && !(value instanceof Iterable && kind.keepsHashes());
+    }
+
+    /** Hooks are tried on a copy when their class is first written, lest a state be saved that never loads. */
+    private void checkTransients(Object value, ObjectKind kind) {
+        spoilIf(kind.transients.mayBeLost());
+        kind.transients.requireRepeatable(value);
+        if (kind.isUntried && (untried == null || !untried.contains(kind))) {
+            untried = untried == null ? new ArrayList<>() : untried;
+            untried.add(kind);
         }
     }
 
@@ -261,7 +325,9 @@ final class GraphWriter implements Roster {
         }
         need(parts.length);
         if (parts.length > 0) {
+            int keeper = top.keeper;
             top = new Node(top, kind, value, parts);
+            top.keeper = keeper < 0 && kind.keepsHashes() ? objects.size() - 1 : keeper;
         }
     }
 

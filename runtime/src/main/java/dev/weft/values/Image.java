@@ -24,6 +24,11 @@ record Image(byte @Nullable [] bytes, List<Object> objects) {
         return of(kinds, value, writer -> writer.namesValues = false);
     }
 
+    /** With the identity hash codes that a state would have. Other images have none, so that equal values match. */
+    static Image withHashes(Kinds kinds, Object value) {
+        return of(kinds, value, writer -> writer.hashes = GraphWriter.Hashes.ALL);
+    }
+
     private static Image of(Kinds kinds, @Nullable Object value, Consumer<GraphWriter> setting) {
         Out out = new Out();
         GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {value});

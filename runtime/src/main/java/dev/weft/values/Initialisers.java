@@ -3,14 +3,18 @@ package dev.weft.values;
 import dev.weft.Shared;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.LambdaMetafactory;
@@ -19,10 +23,12 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,18 +39,99 @@ import org.jspecify.annotations.Nullable;
 final class Initialisers {
     private Initialisers() {}
 
-    /** Empty if the field has no initialiser, or gets its value from a constructor's arguments. */
-    static Optional<Consumer<Node>> ofAdded(Field field) {
-        return Optional.ofNullable(maybeExpression(field)).map(expression -> assignment(new Slot(field), expression));
+    /** Lombok's {@code @Builder.Default} moves an initialiser into a static method with this before the field's name. */
+    private static final String LOMBOK_DEFAULT = "$default$";
+
+    /** Null if the field may start as null or zero. Throws if only a constructor could give it its value. */
+    static @Nullable Consumer<Node> maybeOfAdded(Constructors constructors, Field field) {
+        if (field.getDeclaringClass().isRecord()) {
+            return maybeOfComponent(constructors, field);
+        }
+        MethodHandle expression = maybeLombokDefault(field);
+        if (expression != null) {
+            return assignment(new Slot(field), expression);
+        }
+        List<CodeElement> statement = maybeStatement(constructors, field);
+        // A transient field of a library's entry was not saved at first, and such a state must still open.
+        if (statement == null && Modifier.isTransient(field.getModifiers())) {
+            return null;
+        }
+        if (statement == null && constructors.onlyPassOn(field) && !needsArgument(constructors, field)) {
+            return null;
+        }
+        if (statement == null || constructors.assignElsewhere(field) || constructors.fill(field)) {
+            throw new Unfit("the new field " + Refusals.name(field) + " gets its value from a constructor, and none"
+                    + " runs for a saved object. Give it an initialiser that does all the work, or a constructor"
+                    + " without arguments that assigns its default");
+        }
+        if (makesLambda(statement)
+                || (field.getDeclaringClass().isAnnotationPresent(Shared.class)
+                        && constructors.callsItself(statement))) {
+            throw cannotRunAlone(field, null);
+        }
+        return assignment(new Slot(field), define(statement, field));
     }
 
-    /** A transient field whose initialiser cannot run alone keeps its default, as in Java's own serialisation. */
-    static Optional<Consumer<Node>> ofTransient(Field field) {
-        try {
-            return ofAdded(field);
-        } catch (Unfit e) {
-            return Optional.empty();
+    /** Nothing else could ever set such a field. */
+    private static boolean needsArgument(Constructors constructors, Field field) {
+        return !constructors.assigning(field).isEmpty() && ClassFiles.isEffectivelyFinal(field);
+    }
+
+    /** Null if the field has no initialiser that can run again. */
+    static @Nullable Consumer<Node> maybeOfTransient(Constructors constructors, Field field, boolean isBody) {
+        MethodHandle expression = maybeLombokDefault(field);
+        List<CodeElement> statement = expression == null ? maybeStatement(constructors, field) : null;
+        if (statement != null && !(isBody && constructors.hasEffects(statement))) {
+            try {
+                expression = define(statement, field);
+            } catch (Unfit e) {
+                return null;
+            }
         }
+        return expression == null ? null : assignment(new Slot(field), expression);
+    }
+
+    /** As in Java's serialisation, the canonical constructor decides what null or zero becomes, if it looks at it. */
+    private static @Nullable Consumer<Node> maybeOfComponent(Constructors constructors, Field field) {
+        Class<?> type = field.getDeclaringClass();
+        List<Slot> components = Stream.of(type.getRecordComponents())
+                .map(component -> Slot.of(type, component.getName()))
+                .toList();
+        int local = 1
+                + components.stream()
+                        .takeWhile(slot -> !slot.field.equals(field))
+                        .mapToInt(slot -> TypeKind.from(slot.field.getType()).slotSize())
+                        .sum();
+        long uses = constructors.assigning(field).stream()
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .filter(element -> (element instanceof LoadInstruction load && load.slot() == local)
+                        || (element instanceof StoreInstruction store && store.slot() == local))
+                .count();
+        if (uses == 1 && constructors.onlyStore(field)) {
+            return null;
+        }
+        Slot added = new Slot(field);
+        MethodType canonical = MethodType.methodType(
+                void.class,
+                components.stream().<Class<?>>map(slot -> slot.field.getType()).toList());
+        return node -> {
+            try {
+                Object made = Internals.LOOKUP
+                        .findConstructor(type, canonical)
+                        .asFixedArity()
+                        .invokeWithArguments(components.stream()
+                                .map(slot -> slot.get(node.value))
+                                .toArray());
+                added.copy(made, node.value);
+            } catch (Error e) {
+                throw e;
+            } catch (Throwable e) {
+                throw new Unfit(
+                        "the constructor threw " + e + " when the new component " + Refusals.name(field)
+                                + " was null or zero. Let it put a default in its place",
+                        e);
+            }
+        };
     }
 
     private static Consumer<Node> assignment(Slot slot, MethodHandle expression) {
@@ -59,33 +146,66 @@ final class Initialisers {
         };
     }
 
-    private static @Nullable MethodHandle maybeExpression(Field field) {
-        Class<?> owner = field.getDeclaringClass();
-        ClassModel model = Internals.isJdk(owner) || owner.isHidden() ? null : ClassFiles.maybeOf(owner);
-        if (model == null) {
+    private static @Nullable MethodHandle maybeLombokDefault(Field field) {
+        try {
+            MethodHandle method = Internals.LOOKUP.findStatic(
+                    field.getDeclaringClass(),
+                    LOMBOK_DEFAULT + field.getName(),
+                    MethodType.methodType(field.getType()));
+            return MethodHandles.dropArguments(method, 0, Object.class);
+        } catch (NoSuchMethodException | IllegalAccessException e) {
             return null;
         }
-        List<CodeElement> common = null;
-        for (MethodModel method : model.methods()) {
-            List<CodeElement> code = ClassFiles.isConstructor(method) ? ClassFiles.code(method) : List.of();
-            int end = 0;
-            while (end < code.size() && !ClassFiles.assigns(code.get(end), field)) {
-                end++;
+    }
+
+    /** The value that the constructor without arguments assigns, or else that all agree on which assign one of their own. */
+    private static @Nullable List<CodeElement> maybeStatement(Constructors constructors, Field field) {
+        Map<Long, List<CodeElement>> statements = new HashMap<>();
+        for (MethodModel method : constructors.assigning(field)) {
+            List<CodeElement> code = ClassFiles.code(method);
+            int end = code.size() - 1;
+            while (!ClassFiles.assigns(code.get(end), field.getName())) {
+                end--;
             }
-            if (end < code.size()) {
-                List<CodeElement> statement = maybeStatement(code.subList(0, end), field);
-                if (statement == null
-                        || (common != null && Fingerprints.of(common, model) != Fingerprints.of(statement, model))) {
-                    return null;
-                }
-                common = statement;
+            List<CodeElement> statement = maybeTail(code.subList(0, end), field);
+            boolean stands = statement != null
+                    && isAlwaysRun(code, end - statement.size(), end)
+                    && statement.stream().noneMatch(element -> constructors.reads(element, field));
+            if (method.methodTypeSymbol().parameterCount() == 0) {
+                return stands ? statement : null;
+            }
+            if (statement != null && stands) {
+                statements.put(Fingerprints.of(statement, method.parent().orElseThrow()), statement);
             }
         }
-        return common == null ? null : define(common, field);
+        return statements.size() == 1 ? statements.values().iterator().next() : null;
+    }
+
+    /** Whether no jump passes over these elements or repeats them, and no return comes before. */
+    private static boolean isAlwaysRun(List<CodeElement> code, int from, int to) {
+        Map<Label, Integer> places = new HashMap<>();
+        for (int at = 0; at < code.size(); at++) {
+            if (code.get(at) instanceof LabelTarget target) {
+                places.put(target.label(), at);
+            }
+        }
+        for (int at = 0; at < code.size(); at++) {
+            Label target = switch (code.get(at)) {
+                case BranchInstruction jump -> jump.target();
+                case TableSwitchInstruction table -> table.defaultTarget();
+                case LookupSwitchInstruction table -> table.defaultTarget();
+                default -> null;
+            };
+            int place = target == null ? at : Objects.requireNonNull(places.get(target));
+            if (at < from ? place > to || code.get(at) instanceof ReturnInstruction : at > to && place < from) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The shortest tail of the code that leaves {@code this} and a value on the stack, if it needs no arguments. */
-    private static @Nullable List<CodeElement> maybeStatement(List<CodeElement> code, Field field) {
+    private static @Nullable List<CodeElement> maybeTail(List<CodeElement> code, Field field) {
         for (int start = code.size() - 1; start >= 0; start--) {
             CodeElement first = code.get(start);
             if (first instanceof LoadInstruction load) {
@@ -128,9 +248,6 @@ final class Initialisers {
     }
 
     private static MethodHandle define(List<CodeElement> statement, Field field) {
-        if (statement.stream().anyMatch(element -> needsItsClass(element, field))) {
-            throw cannotRunAlone(field, null);
-        }
         try {
             MethodHandles.Lookup defined = Internals.LOOKUP
                     .in(field.getDeclaringClass())
@@ -144,19 +261,14 @@ final class Initialisers {
         }
     }
 
-    /** A lambda made elsewhere could not be saved, and a shared object cannot be called while it is being loaded. */
-    private static boolean needsItsClass(CodeElement element, Field field) {
-        Class<?> owner = field.getDeclaringClass();
-        return switch (element) {
-            case InvokeDynamicInstruction site ->
-                !Modifier.isTransient(field.getModifiers())
-                        && site.bootstrapMethod().owner().displayName().equals(LambdaMetafactory.class.getSimpleName());
-            case InvokeInstruction call ->
-                owner.isAnnotationPresent(Shared.class)
-                        && call.opcode() != Opcode.INVOKESTATIC
-                        && call.owner().asInternalName().equals(ClassFiles.internalName(owner));
-            default -> false;
-        };
+    /** A lambda that is made outside its class could not be saved. */
+    private static boolean makesLambda(List<CodeElement> statement) {
+        return statement.stream()
+                .anyMatch(element -> element instanceof InvokeDynamicInstruction site
+                        && site.bootstrapMethod()
+                                .owner()
+                                .displayName()
+                                .equals(LambdaMetafactory.class.getSimpleName()));
     }
 
     private static Unfit cannotRunAlone(Field field, @Nullable Throwable cause) {

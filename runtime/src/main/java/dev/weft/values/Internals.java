@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import dev.weft.RefusedError;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
@@ -58,12 +59,20 @@ final class Internals {
 
     static long offset(Field field) {
         try {
+            return (long) unsafe("objectFieldOffset", MethodType.methodType(long.class, Field.class))
+                    .invoke(field);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    /** A method of the JDK's internal Unsafe, bound to its instance. */
+    static MethodHandle unsafe(String name, MethodType type) {
+        try {
             Class<?> unsafe = jdkClass("jdk.internal.misc.Unsafe");
             Object instance = LOOKUP.findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe))
                     .invoke();
-            return (long)
-                    LOOKUP.findVirtual(unsafe, "objectFieldOffset", MethodType.methodType(long.class, Field.class))
-                            .invoke(instance, field);
+            return LOOKUP.findVirtual(unsafe, name, type).bindTo(instance);
         } catch (Throwable e) {
             throw unchecked(e);
         }

@@ -66,7 +66,10 @@ final class JdkValues {
             case "java.io.File" -> text(name, File::getPath, File::new);
             case "java.nio.file.Path" -> text(name, JdkValues::pathName, Path::of);
             case "java.nio.charset.Charset" -> text(name, Charset::name, Charset::forName);
-            case "java.util.Currency" -> text(name, Currency::getCurrencyCode, Currency::getInstance);
+            case "java.util.Currency" -> {
+                IdentityHashes.fixCurrencies();
+                yield text(name, Currency::getCurrencyCode, Currency::getInstance);
+            }
 
             case "java.util.Locale" -> value(name, JdkValues::writeLocale, (in, r) -> readLocale(in));
             case "java.util.regex.Pattern" ->

@@ -21,11 +21,7 @@ final class KeyCheck {
     private static final ClassValue<Boolean> HAS_EQUALS = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            try {
-                return type.getMethod("equals", Object.class).getDeclaringClass() != Object.class;
-            } catch (NoSuchMethodException e) {
-                throw Internals.unchecked(e);
-            }
+            return ClassFiles.overrides(type, "equals", Object.class);
         }
     };
 
@@ -60,7 +56,7 @@ final class KeyCheck {
             return;
         }
         Object[] originals = doubtful.keySet().toArray();
-        byte[] bytes = Image.of(kinds, originals).bytes();
+        byte[] bytes = Image.withHashes(kinds, originals).bytes();
         int at = 0;
         try {
             Object[] copies = bytes == null ? originals : read(kinds, bytes);

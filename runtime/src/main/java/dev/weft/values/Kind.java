@@ -26,6 +26,9 @@ abstract class Kind {
     /** {@link #fill} and {@link #settle} also work on an object that is in use, and replace what it holds. */
     static final int REFILLABLE = 8;
 
+    /** Its class has hooks for Java's serialisation that a copy needs; see {@link #resolve}. */
+    static final int HOOKED = 16;
+
     final Layout layout;
     final byte[] descriptor;
     final boolean hasIdentity;
@@ -47,6 +50,11 @@ abstract class Kind {
         return this;
     }
 
+    /** See {@link HashUse}. */
+    boolean keepsHashes() {
+        return false;
+    }
+
     /** Writes the head and returns the parts. */
     abstract @Nullable Object[] write(Object value, GraphWriter writer);
 
@@ -58,6 +66,11 @@ abstract class Kind {
 
     /** May run more than once, if a key's hash depended on a collection that was settled later. */
     void settle(Node node) {}
+
+    /** What stands for a copy that is settled with all its parts. Only asked of a kind that is {@link #HOOKED}. */
+    Object resolve(Object copy) {
+        return copy;
+    }
 
     /** Whether a settled collection has all its keys and, if {@code thorough}, still finds them. */
     boolean isIntact(Node node, boolean thorough) {

@@ -62,6 +62,7 @@ final class Kinds {
     };
 
     Kinds(ClassLoader loader, Values.References references) {
+        IdentityHashes.prepare();
         this.loader = loader;
         this.references = references;
         this.sharesClassPath = Stream.iterate(loader, Objects::nonNull, ClassLoader::getParent)
@@ -184,11 +185,11 @@ final class Kinds {
         if (type == null) {
             try {
                 type = Class.forPrimitiveName(name);
-                type = type != null ? type : Class.forName(name, false, loader);
+                type = type != null ? type : Class.forName(FormerNames.current(loader, name), false, loader);
             } catch (ClassNotFoundException | NoClassDefFoundError e) {
                 throw new Unfit(
                         "it needs the class " + name + ", which the application does not have. Put the class back"
-                                + " under that name",
+                                + " under that name, or name it in @RenamedFrom on the class that took its place",
                         e);
             }
             classes.put(name, type);

@@ -28,6 +28,18 @@ final class Node {
     @Nullable
     Node base;
 
+    /** While writing: the number of the outermost object, this one or above it, that keeps hashes; or -1. */
+    int keeper = -1;
+
+    /** While reading: how many nodes were waiting to be settled when this one began. */
+    int firstUnsettled;
+
+    /** While reading: the value's number. */
+    int number;
+
+    /** The value is in use, and stands in for the saved one. */
+    boolean isReused;
+
     /** The value is in use and already right, so its parts are only passed over. */
     boolean leftAlone;
 

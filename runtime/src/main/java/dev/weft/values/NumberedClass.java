@@ -52,7 +52,8 @@ record NumberedClass(String name, List<String> marks) {
     /** Today's name of the saved class. Version 0.1.0 wrote no marks, which leaves only the name to go by. */
     static String find(Layout saved, ClassLoader loader) {
         List<String> marks = saved.origin().lines().skip(1).toList();
-        List<NumberedClass> family = marks.isEmpty() ? List.of() : family(saved.name(), loader);
+        List<NumberedClass> family =
+                marks.isEmpty() ? List.of() : family(FormerNames.current(loader, saved.name()), loader);
         if (family.isEmpty()) {
             return saved.name();
         }

@@ -75,6 +75,10 @@ final class Numbering {
         return larger;
     }
 
+    int size() {
+        return size;
+    }
+
     List<Object> items() {
         return Arrays.asList(items).subList(0, size);
     }

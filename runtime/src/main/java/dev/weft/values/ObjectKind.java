@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,13 @@ final class ObjectKind extends Kind {
     /** Whether the application has declared fields in it that are not written. */
     final boolean dropsFields;
 
-    private final List<Consumer<Node>> transients;
+    final Transients transients;
+    final HashUse hashUse;
+
+    /** Whether its hooks are needed, and no copy has yet shown that they work. Raced: the worst is another trial. */
+    boolean isUntried;
+
+    private final @Nullable Slot hashCache;
     private final Slot[] primitives;
     private final boolean isBody;
     private final Supplier<Object> blanks;
@@ -48,12 +53,8 @@ final class ObjectKind extends Kind {
     boolean hasBeenLarge;
 
     private ObjectKind(
-            Class<?> type,
-            Layout layout,
-            SortedMap<String, Slot> slots,
-            @Nullable Base base,
-            List<Consumer<Node>> transients) {
-        super(layout, traits(type, slots.values(), base) | (transients.isEmpty() ? 0 : SETTLES));
+            Class<?> type, Layout layout, SortedMap<String, Slot> slots, @Nullable Base base, Transients transients) {
+        super(layout, traits(type, slots.values(), base, transients, layout.form()));
         this.transients = transients;
         this.type = type;
         this.base = base;
@@ -68,11 +69,10 @@ final class ObjectKind extends Kind {
         isBody = layout.form() == Layout.Form.BODY;
         mayBeSentinel = base == null && Constants.mayBeSentinel(type, slots.values());
         mayBeFixed = base == null && ValueConstants.mayBeFixed(type, slots.values());
-        dropsFields = !Quirk.savesTransients(type)
-                && Internals.fields(type).stream()
-                        .anyMatch(field -> Modifier.isTransient(field.getModifiers())
-                                && !field.isSynthetic()
-                                && !Internals.isJdk(field.getDeclaringClass()));
+        dropsFields = transients.any();
+        isUntried = transients.needHooks();
+        hashUse = HashUse.of(type);
+        hashCache = hashUse.cache() == null ? null : slots.get(hashUse.cache());
         blanks = Internals.blanks(type);
         quirk = Quirk.maybeOf(type, references);
         jdkConstant = Internals.isJdk(type) ? JdkConstants.maybeOf(type) : null;
@@ -84,7 +84,7 @@ final class ObjectKind extends Kind {
         }
         boolean transientToo = naming.form() == Layout.Form.OBJECT && Quirk.savesTransients(type);
         List<Field> fields = new ArrayList<>();
-        List<Consumer<Node>> transients = new ArrayList<>();
+        List<Field> dropped = new ArrayList<>();
         Map<String, Integer> uses = new HashMap<>();
         for (Field field : Internals.fields(type)) {
             boolean inJdk = Internals.isJdk(field.getDeclaringClass());
@@ -92,7 +92,7 @@ final class ObjectKind extends Kind {
                 fields.add(field);
                 uses.put(field.getName(), uses.getOrDefault(field.getName(), 0) + 1);
             } else if (!inJdk && !field.isSynthetic()) {
-                Initialisers.ofTransient(field).ifPresent(transients::add);
+                dropped.add(field);
             }
         }
         SortedMap<String, Slot> slots = new TreeMap<>();
@@ -114,10 +114,11 @@ final class ObjectKind extends Kind {
                 new Layout(naming.form(), naming.name(), naming.origin(), baseName, entries),
                 slots,
                 base,
-                transients);
+                new Transients(type, dropped, naming.form() == Layout.Form.BODY));
     }
 
-    private static int traits(Class<?> type, Collection<Slot> slots, @Nullable Base base) {
+    private static int traits(
+            Class<?> type, Collection<Slot> slots, @Nullable Base base, Transients transients, Layout.Form form) {
         // An object without fields is there for its identity, like a lock.
         boolean immutable = base == null && (type.isRecord() || type.isHidden() || !slots.isEmpty());
         boolean concurrent = JdkTypes.isConcurrent(type);
@@ -126,15 +127,27 @@ final class ObjectKind extends Kind {
             immutable &= Modifier.isFinal(modifiers);
             concurrent |= Modifier.isVolatile(modifiers) || JdkTypes.isConcurrent(slot.field.getType());
         }
+        boolean isBody = form == Layout.Form.BODY;
+        // Filling an object again would leave in its transient fields what was undone.
+        boolean refillable = base == null && (isBody || !transients.any());
+        boolean hooked = form == Layout.Form.OBJECT
+                && (transients.needHooks() || SerialHooks.of(type).resolves());
         return (immutable ? IMMUTABLE : 0)
                 | (concurrent ? CONCURRENT : 0)
-                | (base == null ? REFILLABLE : base.kind.is(SETTLES) ? SETTLES : 0);
+                | (refillable ? REFILLABLE : 0)
+                | (hooked ? HOOKED : 0)
+                | (transients.needWork() || (base != null && base.kind.is(SETTLES)) ? SETTLES : 0);
     }
 
     @Override
     Kind forValue(Object value) {
         CarriedFields some = carried;
         return some == null ? this : some.kindOf(value, this);
+    }
+
+    @Override
+    boolean keepsHashes() {
+        return hashUse.keepsHashes();
     }
 
     boolean hasCarried() {
@@ -160,7 +173,8 @@ final class ObjectKind extends Kind {
                     .toArray();
         }
         for (Slot slot : primitives) {
-            slot.primitive.write(writer.out, slot.bits(value));
+            // A copy works out its own hash, which may depend on the process. Nor is working it out a change.
+            slot.primitive.write(writer.out, slot == hashCache ? 0 : slot.bits(value));
         }
         @Nullable Object[] parts = referencesOf(value);
         return base == null ? parts : base.write(value, parts, writer);
@@ -245,8 +259,16 @@ final class ObjectKind extends Kind {
 
     void initialiseTransients(Node node) {
         if (node.isNew) {
-            transients.forEach(initialiser -> initialiser.accept(node));
+            transients.rebuild(node);
+            node.isNew = false;
         }
+    }
+
+    @Override
+    Object resolve(Object copy) {
+        return dropsFields
+                ? SerialHooks.of(type).rebuilt(copy)
+                : SerialHooks.of(type).canonical(copy);
     }
 
     @Override

@@ -1,16 +1,8 @@
 package dev.weft.values;
 
-import java.io.Serializable;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a few classes need besides a copy of their fields. */
@@ -28,35 +20,15 @@ interface Quirk {
                 && type.getName().endsWith("SetFromMap")) {
             return new SetFromMap(Slot.of(type, "m"), Slot.of(type, "s"));
         }
-        boolean hashes = Refusals.isAny(type, Map.class, Collection.class)
-                && !Refusals.isAny(type, List.class, Queue.class, SortedMap.class, SortedSet.class)
-                && Arrays.stream(references)
-                        .anyMatch(slot -> slot.field.getType().isArray());
-        return hashes && serialisesItself(type) ? new OwnHashTable() : null;
+        return KeptHashes.maybeOf(type, references);
     }
 
-    /** Whether {@code transient} marks data here. A library's collection passes the habit on to its inner views. */
+    /** Whether {@code transient} marks data here. A library's collection passes the habit on to its entries and inner views. */
     static boolean savesTransients(Class<?> type) {
         boolean inner = type.isMemberClass() && !Modifier.isStatic(type.getModifiers());
-        return serialisesItself(type) || (inner && Refusals.isAny(type, Map.class, Collection.class));
-    }
-
-    /**
-     * Whether a library's class has serialisation code of its own. In such a class {@code transient} marks the data
-     * that this code writes, not data to leave out, so skipping those fields would empty the object.
-     */
-    private static boolean serialisesItself(Class<?> type) {
-        if (!Serializable.class.isAssignableFrom(type) || Throwable.class.isAssignableFrom(type)) {
-            return false;
-        }
-        for (Class<?> level = type; !Internals.isJdk(level); level = level.getSuperclass()) {
-            for (Method method : level.getDeclaredMethods()) {
-                if (List.of("writeObject", "writeReplace", "writeExternal").contains(method.getName())) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return SerialHooks.writesItself(type)
+                || Map.Entry.class.isAssignableFrom(type)
+                || (inner && Refusals.isAny(type, Map.class, Collection.class));
     }
 
     private static int indexOf(Slot[] references, String name) {
@@ -84,22 +56,6 @@ interface Quirk {
         @Override
         public void afterFill(Object value) {
             keys.set(value, ((Map<?, ?>) map.require(value)).keySet());
-        }
-    }
-
-    /** A library's own table is copied as it lies, which is right only if its keys hash alike in every process. */
-    record OwnHashTable() implements Quirk {
-        @Override
-        public void beforeWrite(Object value, @Nullable Object[] parts) {
-            for (Object key : value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) value) {
-                if (key != null
-                        && !(key instanceof String || key instanceof UUID)
-                        && Primitive.ofBox(key.getClass()) == Primitive.NONE) {
-                    throw new Unfit(value.getClass().getName() + " is a hash table of its own make, and its "
-                            + key.getClass().getName() + " keys may hash differently in another process. Use a"
-                            + " HashMap or HashSet");
-                }
-            }
         }
     }
 }

@@ -260,6 +260,7 @@ final class Revision {
     /** Where the value's bytes go on after its type. */
     private int headOf(int at) {
         int start = tape.offsets[at];
+        start += state[start] == Tag.HASHED ? 1 + Integer.BYTES : 0;
         if (state[start] >= Tag.FIRST_TYPE) {
             return start + 1;
         }

@@ -15,6 +15,9 @@ final class Tag {
     static final int SAME_OBJECT = 7;
     static final int NEW_TYPE = 8;
 
+    /** Before an object: its identity hash code. */
+    static final int HASHED = 9;
+
     /** The type that the graph declared first; later ones count up from here. */
     static final int FIRST_TYPE = 16;
 

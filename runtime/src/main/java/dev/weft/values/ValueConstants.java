@@ -71,11 +71,13 @@ final class ValueConstants {
 
     /**
      * Reading a constant initialises its class, which may be a client's main class and have no business on a node. So a
-     * third class counts only if it shows that identity matters.
+     * third class counts only if it shows that identity matters, or is only there to hold constants.
      */
     private Stream<Field> candidates(Class<?> owner, ObjectKind kind) {
         int required = Modifier.STATIC | Modifier.FINAL;
-        boolean belongs = owner.isAssignableFrom(kind.type) || owner.isAnnotationPresent(Shared.class);
+        boolean belongs = owner.isAssignableFrom(kind.type)
+                || owner.isAnnotationPresent(Shared.class)
+                || holdsOnlyConstants(owner);
         try {
             return Arrays.stream(owner.getDeclaredFields())
                     .filter(field -> (field.getModifiers() & required) == required
@@ -85,6 +87,12 @@ final class ValueConstants {
         } catch (NoClassDefFoundError _) {
             return Stream.empty(); // the type of some field is missing here
         }
+    }
+
+    private static boolean holdsOnlyConstants(Class<?> owner) {
+        return ClassFiles.chain(owner).stream()
+                .flatMap(model -> model.methods().stream())
+                .allMatch(method -> method.methodName().stringValue().startsWith("<"));
     }
 
     /** Null if anything in the value can change. */

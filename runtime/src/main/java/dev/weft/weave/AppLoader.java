@@ -2,6 +2,8 @@ package dev.weft.weave;
 
 import dev.weft.claims.Claim;
 import dev.weft.rehearsal.Rehearsal;
+import dev.weft.values.FormerNames;
+import dev.weft.values.IdentityHashes;
 import java.net.URLClassLoader;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -38,12 +40,21 @@ public final class AppLoader extends URLClassLoader {
     public static ClassLoader weaving(ClassPath classPath) {
         Hierarchy hierarchy = new Hierarchy(
                 name -> isBuiltIn(name) ? builtIn(name) : classPath.read(name), RUNTIME, new Ancestors(), true);
-        return new AppLoader(classPath, new Weaver(hierarchy), hierarchy.scan(classPath));
+        AppLoader loader = new AppLoader(classPath, new Weaver(hierarchy), hierarchy.scan(classPath));
+        hierarchy.declareRenames(loader);
+        return loader;
     }
 
     /** A loader that changes nothing. */
     public static ClassLoader plain(ClassPath classPath) {
         return new AppLoader(classPath, null, List.of());
+    }
+
+    /** The names under which the objects of its shared classes are stored. */
+    public List<String> storedNames() {
+        return sharedClasses.stream()
+                .map(name -> FormerNames.first(this, Names.dotted(name)))
+                .toList();
     }
 
     /** Weaves, defines and verifies the classes that the first calls are likely to need. Runs none of their code. */
@@ -74,7 +85,11 @@ public final class AppLoader extends URLClassLoader {
             bytes = weaver.weave(bytes);
         }
         definePackageOf(name, root);
-        return defineClass(name, bytes, 0, bytes.length, new CodeSource(root.url(), (CodeSigner[]) null));
+        Class<?> type = defineClass(name, bytes, 0, bytes.length, new CodeSource(root.url(), (CodeSigner[]) null));
+        if (weaver != null) {
+            IdentityHashes.fixClass(type);
+        }
+        return type;
     }
 
     /** The runtime's own shared classes. */

@@ -32,7 +32,10 @@ final class FieldSites {
     static void weave(MethodWeaver site, int index, FieldInstruction access) {
         long searched = isPut(access) || !site.readsNoted ? note(site, index, access, true) : 0;
         if (setsConstant(site, access)) {
-            site.code.dup().loadConstant(site.owner.desc);
+            site.code
+                    .dup()
+                    .loadConstant(site.owner.desc)
+                    .loadConstant(access.name().stringValue());
             site.hook("constant");
             if (site.owner.hierarchy.isBesideShared(site.owner.info.name())) {
                 site.code

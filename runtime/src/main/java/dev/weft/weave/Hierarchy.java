@@ -1,11 +1,15 @@
 package dev.weft.weave;
 
+import dev.weft.RenamedFrom;
 import dev.weft.Shared;
 import dev.weft.objects.Immutables;
+import dev.weft.values.FormerNames;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.classfile.AnnotationValue;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
@@ -30,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hierarchy implements ClassHierarchyResolver {
     private static final String ANNOTATION = Shared.class.descriptorString();
+    private static final String RENAMED = RenamedFrom.class.descriptorString();
 
     private final Function<String, byte @Nullable []> wovenClasses;
     private final ClassLoader otherClasses;
     private final Ancestors ancestors;
     private final boolean clusterOnly;
     private final Map<String, ClassInfo> infos = new ConcurrentHashMap<>();
+    private final Map<String, List<String>> formerNames = new ConcurrentHashMap<>();
 
     /** The first two names in the packages of shared classes, such as {@code com/acme/}. */
     private final Set<String> homes = ConcurrentHashMap.newKeySet();
@@ -57,13 +63,33 @@ final class Hierarchy implements ClassHierarchyResolver {
         List<String> shared = new ArrayList<>();
         for (String name : classPath.names()) {
             byte[] bytes = Objects.requireNonNull(classPath.read(name));
-            if (new String(bytes, StandardCharsets.ISO_8859_1).contains(ANNOTATION) && isShared(name)) {
+            String text = new String(bytes, StandardCharsets.ISO_8859_1);
+            if (text.contains(RENAMED)) {
+                formerNames.put(Names.dotted(name), formerNames(ClassFile.of().parse(bytes)));
+            }
+            if (text.contains(ANNOTATION) && isShared(name)) {
                 addAncestors(name);
                 homes.add(home(name));
                 shared.add(name);
             }
         }
         return shared;
+    }
+
+    /** Tells the codec of the renamed classes that the scan has found. */
+    void declareRenames(ClassLoader loader) {
+        formerNames.forEach((current, former) -> FormerNames.declare(loader, current, former));
+    }
+
+    private static List<String> formerNames(ClassModel model) {
+        return model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream())
+                .filter(annotation -> annotation.className().equalsString(RENAMED))
+                .flatMap(annotation -> ((AnnotationValue.OfArray)
+                                annotation.elements().getFirst().value())
+                        .values().stream())
+                .map(name -> ((AnnotationValue.OfString) name).stringValue())
+                .toList();
     }
 
     /** Returns a superclass for which it is too late, if there is one. */

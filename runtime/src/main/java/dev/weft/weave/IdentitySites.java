@@ -2,9 +2,13 @@ package dev.weft.weave;
 
 import dev.weft.objects.IdentityMap;
 import dev.weft.objects.WeakHandles;
+import dev.weft.values.IdentityHashes;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -41,6 +45,19 @@ final class IdentitySites {
             site.code.aconst_null().astore(slots[0]); // or the local would keep the referent
         } else {
             site.code.with(call);
+        }
+        if (owner.equals("java/lang/Enum")) {
+            site.code.aload(0);
+            site.hook("enumConstant");
+        }
+    }
+
+    /** Called for each class before it is woven, and so before it can hash anything. */
+    static void prepare(ClassModel model) {
+        for (PoolEntry entry : model.constantPool()) {
+            if (entry instanceof ClassEntry type && type.name().equalsString("java/util/Currency")) {
+                IdentityHashes.fixCurrencies();
+            }
         }
     }
 

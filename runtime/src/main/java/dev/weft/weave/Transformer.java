@@ -41,6 +41,7 @@ public final class Transformer implements ClassFileTransformer {
                 .toList();
         Hierarchy hierarchy = hierarchy(SYSTEM);
         hierarchy.scan(new ClassPath(entries));
+        hierarchy.declareRenames(SYSTEM);
         weavers.put(SYSTEM, new Weaver(hierarchy));
     }
 

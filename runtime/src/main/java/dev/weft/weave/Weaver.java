@@ -1,5 +1,6 @@
 package dev.weft.weave;
 
+import dev.weft.values.IdentityHashes;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassFile;
@@ -38,6 +39,7 @@ final class Weaver {
     private final ClassFile classFile;
 
     Weaver(Hierarchy hierarchy) {
+        IdentityHashes.prepare();
         this.hierarchy = hierarchy;
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     }
@@ -52,6 +54,7 @@ final class Weaver {
             if (hierarchy.isProxy(hierarchy.define(model))) {
                 return original;
             }
+            IdentitySites.prepare(model);
             WovenClass owner = new WovenClass(hierarchy, model);
             return classFile.build(model.thisClass(), ConstantPoolBuilder.of(model), builder -> {
                 model.forEach(element -> copy(owner, builder, element));

@@ -79,13 +79,39 @@ class ClassChangeTest {
                 int kept = 0; long none; int limit = kept > 3 ? kept * 2 : 1; String label = "n" + limit;
                 final List<String> log = new ArrayList<>(List.of("a")); double[] rates = {1.5};
                 private final Lock lock = new ReentrantLock(); private final Condition ready = lock.newCondition();
-                final String given; Body(String given) { this.given = given; throw new AssertionError(); }""";
+                String given; Body(String given) { this.given = given; throw new AssertionError(); }""";
         assertThat(opened(
                         "int kept = 7;",
                         after,
                         "Arrays.asList(kept, none, limit, label, log, rates[0], ready != null, given)"))
                 .isEqualTo("[7, 0, 14, n14, [a], 1.5, true, null]");
         refused("int a;", "int a; Op op = () -> 1;").hasMessageContainingAll("Body.op", "static method");
+    }
+
+    @Test
+    void anAddedFieldThatOnlyAConstructorSetsGetsItsDefaultOrIsRefused() throws Exception {
+        assertThat(opened("", "final int a; Body() { a = 5; } Body(int a) { this.a = a; }", "a"))
+                .isEqualTo("5");
+        assertThat(opened("", "int a = 1; Body() { a = 5; }", "a")).isEqualTo("5");
+        for (String members : List.of(
+                "final String a; Body(String a) { this.a = a; }",
+                "int a; Body(String name) { a = name.length(); }",
+                "int a; Body() { int local = 4; a = local + 1; }",
+                "int a; Body() { setUp(); } void setUp() { a = 5; }",
+                "int a; Body() { if (Math.random() > 2) a = 5; }",
+                "int a = 1; Body() { a *= 5; }",
+                "List<String> a = new ArrayList<>(); Body() { a.add(\"first\"); }")) {
+            refused("", members).as(members).hasMessageContainingAll("Body.a", "constructor", "initialiser");
+        }
+    }
+
+    @Test
+    void aRecordsConstructorDecidesWhatAnAddedComponentIs() throws Exception {
+        String before = "record R(long a) {} R r = new R(4);";
+        assertThat(opened(before, "record R(long a, String b) { R { a++; if (b == null) b = \"EUR\"; } } R r;", "r"))
+                .isEqualTo("R[a=4, b=EUR]");
+        refused(before, "record R(long a, String b) { R { Objects.requireNonNull(b); } } R r;")
+                .hasMessageContainingAll("Body$R.b", "default");
     }
 
     @Test

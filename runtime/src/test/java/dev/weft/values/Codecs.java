@@ -10,6 +10,7 @@ import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** A codec with stand-ins for shared objects and threads, and the ways that tests use it. */
 final class Codecs implements Values.References {
@@ -73,6 +74,12 @@ final class Codecs implements Values.References {
         Holder holder = new Holder();
         holder.held = value;
         return codec.save(holder);
+    }
+
+    /** As a state has it, but without the identity hash codes, which the copies in a call do not keep. */
+    byte[] contents(Object value) {
+        return Objects.requireNonNull(
+                Image.of(new Kinds(getClass().getClassLoader(), this), value).bytes());
     }
 
     <T> T load(Class<T> type, byte[] state) {

@@ -25,7 +25,6 @@ class FieldStateTest {
     static final class Gate {
         final ReentrantLock lock = new ReentrantLock();
         final Map<String, Integer> passes = new HashMap<>();
-        final transient List<String> notes = new ArrayList<>();
         int opened;
     }
 
@@ -53,10 +52,8 @@ class FieldStateTest {
         yard.totals[1]++;
         yard.visits.incrementAndGet();
         yard.gate.opened++;
-        yard.gate.notes.add("kept");
         yard.gate.passes.put("a", 1);
         assertThat(codec.restore(yard, saved, 0)).isZero();
-        assertThat(yard.gate.notes).containsExactly("kept");
         assertThat(codec.save(yard)).isEqualTo(saved);
         assertThat(List.of(yard.lock, yard.totals, yard.gate, yard.gate.lock, yard.gate.passes, yard.first))
                 .zipSatisfy(before, (now, then) -> assertThat(now).isSameAs(then));

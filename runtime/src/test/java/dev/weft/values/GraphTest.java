@@ -107,7 +107,26 @@ class GraphTest {
         var copy = codecs.copy(suppliers);
         assertThat(copy.stream().map(Supplier::get)).containsExactly(6L, 1, List.of(), "marked", 3, "a5");
         assertThat(copy.get(3)).isInstanceOf(Cloneable.class);
-        assertThat(codecs.saveHolding(copy)).isEqualTo(codecs.saveHolding(suppliers));
+        assertThat(codecs.contents(copy)).isEqualTo(codecs.contents(suppliers));
+    }
+
+    static final class Summed {
+        int amount;
+        transient Integer cached;
+    }
+
+    static final class Till {
+        final Summed summed = new Summed();
+    }
+
+    @Test
+    void anUndoingLeavesNothingInAPartsTransientField() {
+        Till till = new Till();
+        byte[] saved = codecs.codec.save(till);
+        till.summed.cached = ++till.summed.amount;
+        assertThat(codecs.codec.restore(till, saved, 0)).isNotZero();
+        assertThat(till.summed.amount).isZero();
+        assertThat(till.summed.cached).isNull();
     }
 
     @Test

@@ -345,7 +345,7 @@ class JdkTypesTest {
     void aCopyHasTheSameClassContentsOrderAndBytes(Object value) {
         Object copy = codecs.copy(value);
         assertThat(copy).hasSameClassAs(value).hasToString(value.toString());
-        assertThat(codecs.saveHolding(copy)).isEqualTo(codecs.saveHolding(value));
+        assertThat(codecs.contents(copy)).isEqualTo(codecs.contents(value));
     }
 
     @Test

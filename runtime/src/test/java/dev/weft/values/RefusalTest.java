@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
+import java.lang.annotation.ElementType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,9 +101,50 @@ class RefusalTest {
     void aLibrarysHashTableIsCopiedOnlyIfItsKeysHashAlikeEverywhere() {
         assertThat(codecs.copy(new ObjectOpenHashSet<>(List.of("a", 2L))).contains("a"))
                 .isTrue();
-        assertThatThrownBy(() -> codecs.copy(new ObjectOpenHashSet<>(List.of(Thread.State.NEW))))
-                .isInstanceOf(RefusedError.class)
-                .hasMessageContaining("may hash differently");
+        assertThat(codecs.copy(new ObjectOpenHashSet<>(List.of(Thread.State.NEW)))
+                        .contains(Thread.State.NEW))
+                .isTrue();
+        for (Object key : List.of(Thread.class, new byte[1], new Connection("a", new byte[1]), ElementType.TYPE)) {
+            assertThatThrownBy(() -> codecs.copy(new ObjectOpenHashSet<>(List.of(key))))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContaining("may hash differently");
+        }
+    }
+
+    static final class Indexed {
+        final transient Map<String, Integer> index = new HashMap<>();
+
+        Indexed(String stop) {
+            index.put(stop, 0);
+        }
+    }
+
+    static final class Derived {
+        final transient int length;
+
+        Derived(String name) {
+            length = name.length();
+        }
+    }
+
+    @SuppressWarnings("serial")
+    static final class ReadsMore implements Serializable {
+        transient int extra;
+
+        private void readObject(java.io.ObjectInputStream in) throws IOException {
+            extra = in.readInt();
+        }
+    }
+
+    @Test
+    void aTransientFieldThatNoCopyWouldGetBackIsRefusedBeforeItIsSaved() {
+        for (Object value : List.of(new Indexed("Hull"), new Derived("Hull"), new ReadsMore())) {
+            String name = value.getClass().getName();
+            assertThatThrownBy(() -> codecs.saveHolding(value))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContainingAll("Holder.held", name, "transient");
+            assertThatThrownBy(() -> codecs.bytes(value)).hasMessageContainingAll(name, "transient");
+        }
     }
 
     @Test

@@ -23,7 +23,7 @@ class ClassEvolutionTest {
                 CLASSES
 
                 public static void main(String[] args) {
-                    for (Class<?> type : List.of(Grown.class, Narrowed.class, Renamed.class)) {
+                    for (Class<?> type : List.of(Grown.class, Narrowed.class, Renamed.class, Built.class, MOVED.class)) {
                         try {
                             Runnable object = (Runnable) Weft.get(type, "k");
                             object.run();
@@ -46,6 +46,12 @@ class ClassEvolutionTest {
                 final TreeSet<String> names = new TreeSet<>((a, b) -> b.compareTo(a));
                 public synchronized void run() { note += "n"; lines.add(new Line("a", Size.LARGE)); names.add("" + ++count); }
                 public String toString() { return "old " + count + " " + note + " " + lines.size() + " " + names; }
+            }
+            @lombok.Builder @lombok.ToString static class Order { String id; }
+            @Shared static class Built implements Runnable {
+                Order order = Order.builder().id("a").build();
+                public void run() {}
+                public String toString() { return order.toString(); }
             }
             @Shared static class Narrowed implements Runnable {
                 long total;
@@ -71,6 +77,12 @@ class ClassEvolutionTest {
                 public synchronized void run() { added.put("x", ++count); names.add("" + count); }
                 public String toString() { return "new " + count + " " + added + " " + lines + " " + names; }
             }
+            @lombok.Builder @lombok.ToString static class Order { String id; @lombok.Builder.Default int priority = 5; }
+            @Shared static class Built implements Runnable {
+                Order order;
+                public void run() {}
+                public String toString() { return order.toString(); }
+            }
             @Shared static class Narrowed implements Runnable {
                 int total;
                 public void run() { total++; }
@@ -81,23 +93,36 @@ class ClassEvolutionTest {
             }
             """;
 
+    private static final String MOVED = """
+            ANNOTATION @Shared static class MOVED implements Runnable {
+                enum Kind { ONE }
+                record Visit(Kind kind, MOVED owner) {}
+                final List<Visit> visits = new ArrayList<>();
+                public synchronized void run() { visits.add(new Visit(Kind.ONE, this)); }
+                public String toString() { return "visits " + visits.size() + " " + Weft.keys(MOVED.class); }
+            }
+            """;
+
     @TempDir
     Path dir;
 
     @Test
     void opensOldStateOrRefusesItUntouched() throws Exception {
-        List<Path> old = compile("old", OLD);
+        List<Path> old = compile("old", OLD, "Tally", "");
         try (TestCluster cluster = TestCluster.start("evolution", ClusterSpec.of(3, old))) {
-            assertThat(run(cluster)).contains("old 1 n 1 [1]", "total 1", "stock 1");
+            assertThat(run(cluster)).contains("old 1 n 1 [1]", "total 1", "stock 1", "visits 1 [k]");
 
-            cluster.restart(compile("new", NEW));
+            cluster.restart(compile("new", NEW, "Counter", ""));
             assertThat(run(cluster))
                     .contains("new 2 {x=2} [Line[weight=0, size=LARGE, name=a]] [2, 1]")
+                    .contains("Order(id=a, priority=5)")
                     .containsPattern("Narrowed.*total")
-                    .containsPattern("Renamed.*stock.*supply");
+                    .containsPattern("Renamed.*stock.*supply")
+                    .containsPattern("App.Counter is new, and App.Tally is gone.*@RenamedFrom")
+                    .doesNotContain("visits");
 
-            cluster.restart(old);
-            assertThat(run(cluster)).contains("old 3 nn 2 [3, 2, 1]", "total 2", "stock 2");
+            cluster.restart(compile("declared", OLD, "Counter", "@RenamedFrom(\"App$Tally\")"));
+            assertThat(run(cluster)).contains("old 3 nn 2 [3, 2, 1]", "total 2", "stock 2", "visits 2 [k]");
         }
     }
 
@@ -107,13 +132,14 @@ class ClassEvolutionTest {
         }
     }
 
-    private List<Path> compile(String version, String classes) throws Exception {
+    private List<Path> compile(String version, String classes, String moved, String annotation) throws Exception {
         Path out = Files.createDirectory(dir.resolve(version));
-        Path source = Files.writeString(dir.resolve("App.java"), APP.replace("CLASSES", classes));
-        Path api = Path.of(
-                Weft.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path source = Files.writeString(
+                dir.resolve("App.java"),
+                APP.replace("CLASSES", classes + MOVED).replace("MOVED", moved).replace("ANNOTATION", annotation));
+        String libraries = TestCluster.locationOf(Weft.class) + ":" + TestCluster.locationOf(lombok.Builder.class);
         assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-cp", api.toString(), "-d", out.toString(), source.toString()))
+                        .run(null, null, null, "-proc:full", "-cp", libraries, "-d", out.toString(), source.toString()))
                 .isZero();
         return List.of(out);
     }

@@ -2,8 +2,10 @@ package dev.weft.tests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -18,17 +20,27 @@ class DifferentialTest {
     private static final Pattern OUTCOME = Pattern.compile(Rounds.MARK + "(\\w+\\.\\w+ \\d+) ([^\\n]*)");
     private static final List<String> ROUNDS = List.of("on a new cluster", "after a failover", "after a restart");
 
+    /** The programs, and one class from each jar of their libraries. */
+    private static final List<Path> APP = Stream.of(
+                    Rounds.class,
+                    com.google.common.collect.ImmutableSet.class,
+                    io.vavr.control.Option.class,
+                    org.eclipse.collections.api.RichIterable.class,
+                    org.eclipse.collections.impl.set.mutable.UnifiedSet.class)
+            .map(TestCluster::locationOf)
+            .toList();
+
     @TestFactory
     Stream<DynamicTest> outcomesAgree() throws InterruptedException {
         String plain;
         String clustered;
-        try (Command single = TestCluster.runSingle(Rounds.class, FILTER, "0", "1", "2");
-                TestCluster cluster = TestCluster.start("differential", 3)) {
+        try (Command single = TestCluster.runSingle(APP, Rounds.class, FILTER, "0", "1", "2");
+                TestCluster cluster = TestCluster.start("differential", ClusterSpec.of(3, APP))) {
             Command first = cluster.run(Rounds.class, FILTER, "0");
             clustered = first.awaitSuccess();
             cluster.local().kill(first.awaitLine(Rounds.HOME).substring(Rounds.HOME.length()));
             clustered += "\n" + cluster.run(Rounds.class, FILTER, "1").awaitSuccess();
-            cluster.restart(List.of(TestCluster.APP));
+            cluster.restart(APP);
             clustered += "\n" + cluster.run(Rounds.class, FILTER, "2").awaitSuccess();
             plain = single.awaitSuccess();
         }

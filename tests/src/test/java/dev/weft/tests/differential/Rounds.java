@@ -3,11 +3,13 @@ package dev.weft.tests.differential;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.differential.programs.Constructors;
+import dev.weft.tests.differential.programs.Copies;
 import dev.weft.tests.differential.programs.Escapes;
 import dev.weft.tests.differential.programs.Freight;
 import dev.weft.tests.differential.programs.Habits;
 import dev.weft.tests.differential.programs.Interrupts;
 import dev.weft.tests.differential.programs.Language;
+import dev.weft.tests.differential.programs.Libraries;
 import dev.weft.tests.differential.programs.Lifecycle;
 import dev.weft.tests.differential.programs.Limits;
 import dev.weft.tests.differential.programs.Locks;
@@ -53,6 +55,8 @@ public final class Rounds {
             Locks.class,
             State.class,
             Habits.class,
+            Libraries.class,
+            Copies.class,
             Freight.class,
             Lifecycle.class,
             Refusals.class,

@@ -12,13 +12,13 @@ import dev.weft.membership.Admin;
 import dev.weft.membership.ClusterStatus.MemberInfo;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 
 /** A local cluster that runs the test classes. Its logs stay in {@code target/clusters}; its data goes when it closes. */
 public final class TestCluster implements AutoCloseable {
@@ -61,8 +61,15 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts a main class with no cluster. */
     public static Command runSingle(Class<?> main, String... args) {
-        return Command.weft(Stream.concat(Stream.of("run", "--single", "--app", APP, main.getName()), Stream.of(args))
-                .toArray());
+        return runSingle(List.of(APP), main, args);
+    }
+
+    public static Command runSingle(List<Path> app, Class<?> main, String... args) {
+        List<Object> words = new ArrayList<>(List.of("run", "--single"));
+        app.forEach(jar -> words.addAll(List.of("--app", jar)));
+        words.add(main.getName());
+        words.addAll(List.of(args));
+        return Command.weft(words.toArray());
     }
 
     /** Takes the cluster down, and brings it up on its data with this application. */

@@ -1,0 +1,203 @@
+package dev.weft.values;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What the constructors of a class and its superclasses do with a field, themselves or through the class's methods. */
+final class Constructors {
+    private static final Pattern FILLS = Pattern.compile("(add|put|offer|push|schedule|start).*");
+    private static final Pattern LOOKS_UP = Pattern.compile("(get|contains|compute).*");
+
+    private static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
+
+    /** How many instructions a test for null may come after the read, as when it goes through a local variable. */
+    private static final int TEST_REACH = 4;
+
+    private final Class<?> type;
+    private final List<MethodModel> methods;
+    private final List<String> names;
+
+    Constructors(Class<?> type) {
+        List<ClassModel> chain = ClassFiles.chain(type);
+        this.type = type;
+        this.methods = chain.stream().flatMap(model -> model.methods().stream()).toList();
+        this.names =
+                chain.stream().map(model -> model.thisClass().asInternalName()).toList();
+    }
+
+    /** The constructors of the field's own class that assign it. */
+    List<MethodModel> assigning(Field field) {
+        return all().filter(method -> isBeside(method, field) && assigns(method, field))
+                .toList();
+    }
+
+    /** Whether a subclass's constructor assigns it, or a method that a constructor calls. */
+    boolean assignElsewhere(Field field) {
+        return Stream.concat(all().filter(method -> !isBeside(method, field)), helpers().stream())
+                .anyMatch(method -> assigns(method, field));
+    }
+
+    /** Whether all that they do with it is {@code this.field = parameter}. */
+    boolean onlyStore(Field field) {
+        return assignsOnly(field, LoadInstruction.class::isInstance);
+    }
+
+    /** As {@link #onlyStore}, but the parameter may be checked for null on its way. */
+    boolean onlyPassOn(Field field) {
+        return assignsOnly(
+                field,
+                value -> value instanceof LoadInstruction
+                        || (value instanceof InvokeInstruction check
+                                && NULL_CHECKS.contains(check.name().stringValue())));
+    }
+
+    private boolean assignsOnly(Field field, Predicate<CodeElement> isPlain) {
+        for (MethodModel method : assigning(field)) {
+            CodeElement last = null;
+            for (CodeElement element : ClassFiles.code(method)) {
+                if (ClassFiles.assigns(element, field.getName()) && !isPlain.test(last)) {
+                    return false;
+                }
+                last = element instanceof TypeCheckInstruction ? last : element;
+            }
+        }
+        return !assignElsewhere(field);
+    }
+
+    /** Whether they put something into its value or start it. A method that also looks things up in it fills a cache. */
+    boolean fill(Field field) {
+        return Stream.concat(all(), helpers().stream().filter(method -> !calls(method, field, LOOKS_UP)))
+                .anyMatch(method -> calls(method, field, FILLS));
+    }
+
+    /** Whether some method tests the field for null or zero, and so expects to find it unset. */
+    boolean isLazy(Field field) {
+        for (MethodModel method : methods) {
+            List<CodeElement> code = ClassFiles.code(method);
+            for (int at = 0; at < code.size(); at++) {
+                if (reads(code.get(at), field)
+                        && code.subList(at + 1, Math.min(code.size(), at + 1 + TEST_REACH)).stream()
+                                .takeWhile(next -> !(next instanceof InvokeInstruction))
+                                .anyMatch(BranchInstruction.class::isInstance)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Whether the class's methods that this code calls take a monitor, or assign a field that is saved. */
+    boolean hasEffects(List<CodeElement> code) {
+        List<String> saved = Internals.fields(type).stream()
+                .filter(field -> !Modifier.isTransient(field.getModifiers()))
+                .map(Field::getName)
+                .toList();
+        return calledFrom(code).stream()
+                .filter(method -> !method.flags().has(AccessFlag.STATIC))
+                .anyMatch(method -> method.flags().has(AccessFlag.SYNCHRONIZED)
+                        || ClassFiles.code(method).stream()
+                                .anyMatch(element ->
+                                        (element instanceof Instruction step && step.opcode() == Opcode.MONITORENTER)
+                                                || (isOwn(element)
+                                                        && saved.stream()
+                                                                .anyMatch(name -> ClassFiles.assigns(element, name)))));
+    }
+
+    /** Whether the code calls an instance method of the class. */
+    boolean callsItself(List<CodeElement> code) {
+        return code.stream()
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && call.opcode() != Opcode.INVOKESTATIC
+                        && names.contains(call.owner().asInternalName()));
+    }
+
+    private Stream<MethodModel> all() {
+        return methods.stream().filter(ClassFiles::isConstructor);
+    }
+
+    private List<MethodModel> helpers() {
+        return calledFrom(
+                all().flatMap(method -> ClassFiles.code(method).stream()).toList());
+    }
+
+    /** The class's methods that the code calls, directly or not, with their overrides. */
+    private List<MethodModel> calledFrom(List<CodeElement> start) {
+        List<MethodModel> found = new ArrayList<>();
+        List<CodeElement> due = new ArrayList<>(start);
+        while (!due.isEmpty()) {
+            if (due.removeLast() instanceof InvokeInstruction call
+                    && names.contains(call.owner().asInternalName())) {
+                for (MethodModel method : methods) {
+                    if (!ClassFiles.isConstructor(method)
+                            && method.methodName().equalsString(call.name().stringValue())
+                            && method.methodType().equalsString(call.type().stringValue())
+                            && !found.contains(method)) {
+                        found.add(method);
+                        due.addAll(ClassFiles.code(method));
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    private static boolean isBeside(MethodModel method, Field field) {
+        return method.parent()
+                .orElseThrow()
+                .thisClass()
+                .name()
+                .equalsString(ClassFiles.internalName(field.getDeclaringClass()));
+    }
+
+    private boolean isOwn(CodeElement element) {
+        return element instanceof FieldInstruction access
+                && names.contains(access.owner().asInternalName());
+    }
+
+    private boolean assigns(MethodModel method, Field field) {
+        return ClassFiles.code(method).stream()
+                .anyMatch(element -> isOwn(element) && ClassFiles.assigns(element, field.getName()));
+    }
+
+    boolean reads(CodeElement element, Field field) {
+        return isOwn(element)
+                && element instanceof FieldInstruction access
+                && access.opcode() == Opcode.GETFIELD
+                && access.name().equalsString(field.getName());
+    }
+
+    /** Whether the method reads the field, and the next method of the field's type that it calls has such a name. */
+    private boolean calls(MethodModel method, Field field, Pattern name) {
+        String owner = ClassFiles.internalName(field.getType());
+        boolean read = false;
+        for (CodeElement element : ClassFiles.code(method)) {
+            read |= reads(element, field);
+            if (read
+                    && element instanceof InvokeInstruction call
+                    && call.opcode() != Opcode.INVOKESTATIC
+                    && call.owner().name().equalsString(owner)) {
+                if (name.matcher(call.name().stringValue()).matches()) {
+                    return true;
+                }
+                read = false;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,205 @@
+package dev.weft.tests.differential.programs;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Range;
+import dev.weft.Shared;
+import dev.weft.tests.differential.Differs;
+import dev.weft.tests.differential.Run;
+import io.vavr.control.Option;
+import java.time.DayOfWeek;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import lombok.Builder;
+import lombok.EqualsAndHashCode;
+import lombok.Getter;
+import lombok.Singular;
+import lombok.Value;
+import org.eclipse.collections.impl.bag.mutable.HashBag;
+import org.eclipse.collections.impl.map.mutable.UnifiedMap;
+import org.eclipse.collections.impl.map.mutable.primitive.ObjectIntHashMap;
+import org.eclipse.collections.impl.set.mutable.UnifiedSet;
+
+/** Values from Guava, Vavr, Eclipse Collections and Lombok, as arguments and as state. */
+public final class Libraries {
+    private Libraries() {}
+
+    enum Mode {
+        ROAD,
+        RAIL,
+        SEA {},
+        AIR
+    }
+
+    record Lane(String from, Mode mode) {}
+
+    /** Goes by identity. */
+    static final class Truck {
+        static final Truck SPARE = new Truck();
+    }
+
+    private static List<Object> keys() {
+        List<Object> keys = new ArrayList<>(List.of(Mode.values()));
+        keys.addAll(List.of(DayOfWeek.values()));
+        keys.addAll(List.of(new Lane("Hull", Mode.SEA), List.of(Mode.AIR), Lane.class, Truck.SPARE));
+        keys.addAll(List.of(Currency.getInstance("EUR"), Currency.getInstance("GBP")));
+        for (int i = 0; i < 20; i++) {
+            keys.add(i % 2 == 0 ? new Truck() : List.of(new Truck()));
+        }
+        return keys;
+    }
+
+    private static Map<Object, Integer> numbered(List<Object> keys) {
+        Map<Object, Integer> map = new LinkedHashMap<>();
+        keys.forEach(key -> map.put(key, map.size()));
+        return map;
+    }
+
+    /** The keys come first, so a copy meets them before the table that hashes them. */
+    record Table<T>(List<Object> keys, T table, BiPredicate<T, Object> finds) {
+        long found() {
+            return keys.stream().filter(key -> finds.test(table, key)).count();
+        }
+    }
+
+    @Shared
+    static class Tariff {
+        private final List<Table<?>> tables = new ArrayList<>();
+
+        synchronized List<Long> add(Table<?> table) {
+            tables.add(table);
+            return tables.stream().map(Table::found).toList();
+        }
+
+        synchronized Table<?> first() {
+            return tables.getFirst();
+        }
+    }
+
+    /** Each round looks into the tables of the rounds before, on the node and here. */
+    private static <T> Object lookUp(
+            Run run, int number, Function<List<Object>, T> make, BiPredicate<T, Object> finds) {
+        List<Object> keys = keys();
+        Tariff tariff = run.get(Tariff.class, 3 * number);
+        return List.of(
+                tariff.add(new Table<>(keys, make.apply(keys), finds)),
+                tariff.first().found());
+    }
+
+    public static Object guavasTablesFindTheirKeys(Run run) {
+        return List.of(
+                lookUp(run, 0, ImmutableSet::copyOf, Set::contains),
+                lookUp(run, 1, keys -> ImmutableMap.copyOf(numbered(keys)), Map::containsKey),
+                lookUp(run, 2, keys -> HashBiMap.create(numbered(keys)), Map::containsKey),
+                lookUp(run, 3, ImmutableMultiset::copyOf, (bag, key) -> bag.count(key) == 1),
+                lookUp(
+                        run,
+                        4,
+                        keys -> {
+                            LinkedHashMultimap<String, Object> map = LinkedHashMultimap.create();
+                            map.putAll("x", keys);
+                            return map;
+                        },
+                        (map, key) -> map.containsEntry("x", key)),
+                lookUp(
+                        run,
+                        5,
+                        keys -> {
+                            HashBasedTable<Object, Object, Integer> table = HashBasedTable.create();
+                            keys.forEach(key -> table.put(key, key, 1));
+                            return table;
+                        },
+                        (table, key) -> table.contains(key, key)));
+    }
+
+    public static Object vavrsTablesFindTheirKeys(Run run) {
+        return List.of(
+                lookUp(run, 0, io.vavr.collection.HashSet::ofAll, (set, key) -> set.contains(key)),
+                lookUp(
+                        run,
+                        1,
+                        keys -> io.vavr.collection.HashMap.ofAll(numbered(keys)),
+                        (map, key) -> map.containsKey(key)),
+                lookUp(run, 2, io.vavr.collection.LinkedHashSet::ofAll, (set, key) -> set.contains(key)));
+    }
+
+    public static Object eclipsesTablesFindTheirKeys(Run run) {
+        return List.of(
+                lookUp(run, 0, UnifiedSet::newSet, (set, key) -> set.contains(key)),
+                lookUp(run, 1, keys -> new UnifiedMap<>(numbered(keys)), (map, key) -> map.containsKey(key)),
+                lookUp(run, 2, keys -> HashBag.newBag(keys).toImmutable(), (bag, key) -> bag.contains(key)),
+                lookUp(
+                        run,
+                        3,
+                        keys -> {
+                            ObjectIntHashMap<Object> map = new ObjectIntHashMap<>();
+                            numbered(keys).forEach(map::put);
+                            return map;
+                        },
+                        (map, key) -> map.containsKey(key)));
+    }
+
+    @Differs("java.lang.Class, which may hash differently")
+    public static Object aTableOfTheJdksClassesIsRefused(Run run) {
+        return run.get(Tariff.class)
+                .add(new Table<>(List.of(), io.vavr.collection.HashSet.<Object>of(String.class, 1), (_, _) -> true));
+    }
+
+    @Shared
+    static class Dock {
+        private final Set<Object> booked = new HashSet<>();
+
+        synchronized boolean book(Object request) {
+            return booked.add(request);
+        }
+    }
+
+    record Booking(String id, Object note) {}
+
+    @Value
+    @Builder
+    @EqualsAndHashCode(cacheStrategy = EqualsAndHashCode.CacheStrategy.LAZY)
+    static class Order {
+        String id;
+
+        @Builder.Default
+        Mode mode = Mode.RAIL;
+
+        @Singular
+        List<String> stops;
+
+        @Getter(lazy = true)
+        String route = String.join("-", List.of("Hull", "York"));
+    }
+
+    public static Object aRetriedRequestEqualsItself(Run run) {
+        Dock dock = run.get(Dock.class);
+        List<Boolean> booked = new ArrayList<>();
+        for (Object note : List.of(
+                com.google.common.base.Optional.absent(),
+                com.google.common.base.Optional.of(Mode.SEA),
+                Range.atLeast(3),
+                Range.all(),
+                Option.none(),
+                io.vavr.collection.List.of(1, 2),
+                io.vavr.collection.Vector.empty(),
+                io.vavr.collection.TreeSet.of("a"),
+                org.eclipse.collections.impl.list.mutable.FastList.newListWith(Mode.AIR),
+                Order.builder().id("o").stop("Hull").build())) {
+            booked.add(dock.book(new Booking("b", note)));
+            booked.add(dock.book(new Booking("b", note)));
+        }
+        return booked;
+    }
+}

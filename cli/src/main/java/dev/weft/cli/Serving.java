@@ -4,12 +4,15 @@ import dev.weft.local.UserError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What the commands that run until they are stopped have in common. */
 final class Serving {
     private static final int LAST_SHUTDOWN_SLOT = 9;
+    private static final List<Runnable> STOPS = new CopyOnWriteArrayList<>();
 
     private Serving() {}
 
@@ -26,15 +29,20 @@ final class Serving {
         }
     }
 
-    /**
-     * Runs it once the application's shutdown hooks have ended, since they may still call shared objects. Public hooks
-     * all run at once, so this takes the last of the JDK's own slots, which run in order.
-     */
-    static void atExit(Runnable stop) {
+    /** Runs it once the application's shutdown hooks have ended, since they may still call shared objects. */
+    static synchronized void atExit(Runnable stop) {
+        if (STOPS.isEmpty()) {
+            takeLastShutdownSlot();
+        }
+        STOPS.add(stop);
+    }
+
+    /** Public hooks all run at once. The JDK's own slots run in order, and those hooks are in the second. */
+    private static void takeLastShutdownSlot() {
         // The thread that called System.exit runs the slot, and leaving the cluster may interrupt it.
-        Runnable onOwnThread =
-                () -> CompletableFuture.runAsync(stop, Thread.ofPlatform().name("stop")::start)
-                        .join();
+        Runnable onOwnThread = () -> CompletableFuture.runAsync(
+                        () -> STOPS.forEach(Runnable::run), Thread.ofPlatform().name("stop")::start)
+                .join();
         try {
             Method add = Class.forName("java.lang.Shutdown")
                     .getDeclaredMethod("add", int.class, boolean.class, Runnable.class);

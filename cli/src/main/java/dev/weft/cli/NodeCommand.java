@@ -63,7 +63,7 @@ final class NodeCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name)),
                 app.load());
         Member member = Serving.start(name, () -> Member.start(options));
-        Serving.atExit(member::close);
+        Serving.atExit(member::leave);
         System.out.println(Server.startedLine(name, listen));
         throw new UserError("the cluster refuses " + name + ": " + member.awaitRefusal());
     }

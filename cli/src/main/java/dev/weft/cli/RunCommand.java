@@ -76,7 +76,7 @@ final class RunCommand implements Callable<Program> {
         Hosts.requireUsable(address, config);
         MemberOptions options = MemberOptions.client(config, name, Hosts.defaultMachine(address.host()), address, code);
         Member member = Serving.start(name, () -> Member.start(options));
-        Serving.atExit(member::close);
+        Serving.atExit(member::leave);
         return Serving.start(name, () -> {
             member.awaitJoined(JOIN_LIMIT);
             return program;

@@ -15,6 +15,7 @@ import dev.weft.rehearsal.Rehearsal;
 import dev.weft.store.LogStore;
 import dev.weft.thread.Census;
 import dev.weft.thread.MonitorNames;
+import dev.weft.thread.OutOfMemory;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.weave.AppLoader;
 import java.io.IOException;
@@ -60,7 +61,7 @@ public final class Member implements AutoCloseable {
         membership = layers.membership();
         MonitorNames names = new MonitorNames(options.config().credentials().secret());
         threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
-            space = new ObjectSpace(app, runtime, options.name(), known);
+            space = new ObjectSpace(app, OutOfMemory.guard(runtime), options.name(), known);
             space.install();
             return space.application();
         });
@@ -135,9 +136,22 @@ public final class Member implements AutoCloseable {
         return threads;
     }
 
-    /** Leaves the cluster. Threads that are still inside shared calls or monitors fail. */
+    /** Leaves the cluster, and stops the loop. Threads that it runs never run again. */
     @Override
     public void close() {
+        try {
+            leave();
+        } finally {
+            Objects.requireNonNull(space).close();
+            loop.close();
+        }
+    }
+
+    /**
+     * Leaves the cluster. Threads that are still inside shared calls or monitors fail. The loop goes on, since one of its
+     * threads may be the one that is ending the JVM.
+     */
+    public void leave() {
         CountDownLatch left = new CountDownLatch(1);
         try (var _ = loop.lock()) {
             if (closed) {
@@ -158,9 +172,6 @@ public final class Member implements AutoCloseable {
             Thread.currentThread().interrupt();
         } catch (IOException e) {
             LOG.warn("could not close the data folder", e);
-        } finally {
-            Objects.requireNonNull(space).close();
-            loop.close();
         }
     }
 }

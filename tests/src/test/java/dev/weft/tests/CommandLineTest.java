@@ -8,6 +8,7 @@ import dev.weft.Weft;
 import dev.weft.local.Installation;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
+import dev.weft.tests.commands.Note;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
@@ -15,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,8 @@ class CommandLineTest {
             assertThat(count.awaitExit()).isEqualTo(7);
             assertThat(count.output()).contains("sum=" + COUNTERS);
 
+            assertHooksCallSharedObjects(dir);
+
             assertThat(fail("cluster", "start", "node-1", "--dir", dir)).contains("already running");
             LocalCluster.open(dir).kill("node-1");
             assertThat(status(dir).get("ready").getAsBoolean()).isFalse();
@@ -64,6 +68,22 @@ class CommandLineTest {
             assertThat(count(dir, 0).awaitSuccess()).contains("sum=" + 3 * COUNTERS);
         } finally {
             succeed("cluster", "down", "--dir", dir);
+        }
+    }
+
+    private static void assertHooksCallSharedObjects(Path dir) throws InterruptedException {
+        Map<String, Integer> exitCodes = Map.of("return", 0, "exit", 7, "signal", 143);
+        Map<String, Command> programs = new HashMap<>();
+        for (String end : exitCodes.keySet()) {
+            programs.put(
+                    end,
+                    Command.weft("run", "--dir", dir, "--app", TestCluster.APP, Note.LastWords.class.getName(), end));
+        }
+        programs.get("signal").awaitLine("running");
+        programs.get("signal").process().toHandle().destroy();
+        for (String end : exitCodes.keySet()) {
+            assertThat(programs.get(end).awaitExit()).as(end).isEqualTo(exitCodes.get(end));
+            assertThat(programs.get(end).output()).as(end).contains("goodbye").doesNotContain("Error");
         }
     }
 

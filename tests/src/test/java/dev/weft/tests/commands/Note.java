@@ -23,7 +23,7 @@ public class Note {
     }
 
     /** Writes in a shutdown hook, which takes its time. It ends by SIGTERM, or else as its argument says. */
-    static class LastWords {
+    public static class LastWords {
         void main(String[] args) throws Exception {
             Note note = Weft.get(Note.class, "last words " + args[0]);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -105,7 +105,8 @@ final class Feed {
         state = State.PROBING;
         session = site.newSession();
         lane = peer.live();
-        lane.add(Item.PROBE, replica.shard, session, term);
+        Out body = new Out().i64(replica.stamp()).i64(replica.cuts().lastWrite(replica.stamp()));
+        lane.add(Item.PROBE, replica.shard, session, term, body);
         if (owesLineup()) {
             askToStore(lineupOwed);
         }
@@ -154,7 +155,7 @@ final class Feed {
         if (!hasRoom) {
             pause();
         } else if (sameValues && replayLive(position)) {
-            lane.add(Item.SYNCED, replica.shard, session, 0);
+            lane.add(Item.CAUGHT_UP, replica.shard, session, 0);
             synced();
         } else {
             // Records must stay in order with the chunks, so they take the slow lane until the copy is on disk.
@@ -195,6 +196,14 @@ final class Feed {
     private void synced() {
         state = State.LIVE;
         syncedAt = replica.stamp();
+        flush();
+    }
+
+    /** Has the copy sync and acknowledge what it has been sent, without delay. */
+    void flush() {
+        if (state == State.LIVE && acked < replica.stamp()) {
+            lane.askForSync();
+        }
     }
 
     /** A copy that saves depend on is never given up: the leader's congestion bounds what is queued for it. */

@@ -1,6 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.store.Store;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.Objects;
@@ -16,17 +17,29 @@ final class Follower {
     private Store.@Nullable Staged staged;
 
     /** Answers the probe that opens the session. */
-    Follower(Site site, Replica replica, long leader, long session, int term) {
+    Follower(Site site, Replica replica, long leader, long session, int term, In probe) {
         this.site = site;
         this.replica = replica;
         this.leader = site.outbox.peer(leader);
         this.session = session;
         this.term = term;
+        offerMissed(probe.i64(), probe.i64());
         Out body = new Out()
                 .bool(replica.intact)
                 .bool(!site.store.full())
                 .i64(replica.cuts().lastWrite(replica.stamp()));
         this.leader.live().add(Item.POSITION, replica.shard, session, replica.stamp(), body.array(), 0, body.size());
+    }
+
+    /** A third copy usually lags, so a new primary is sent what it lacks, which spares the controllers naming another. */
+    private void offerMissed(long leadersStamp, long leadersLastWrite) {
+        if (leadersStamp < replica.stamp() && leadersLastWrite == replica.cuts().lastWrite(leadersStamp)) {
+            replica.tail()
+                    .replay(
+                            leadersStamp,
+                            (stamp, change, offset, length) -> leader.live()
+                                    .add(Item.MISSED, replica.shard, session, stamp, change, offset, length));
+        }
     }
 
     int term() {
@@ -45,7 +58,7 @@ final class Follower {
         }
         switch (item) {
             case RECORD -> record(number, body, offset, length);
-            case SYNCED -> {
+            case CAUGHT_UP -> {
                 replica.intact = true;
                 acknowledge();
             }

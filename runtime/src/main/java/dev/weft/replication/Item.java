@@ -9,23 +9,27 @@ import dev.weft.wire.Out;
  * part of the wire format.
  */
 enum Item {
-    /** Opens a session. Number: the term. */
+    /** The receiver is to sync its log now, and then send its acknowledgements. It belongs to no shard or session. */
+    SYNC,
+    /** Opens a session. Number: the term. Body: the leader's stamp, and its last write. */
     PROBE,
     /** Number: its stamp. Body: the change, empty for the start of a term. */
     RECORD,
     /** The records before this brought the copy up to all that the leader had. */
-    SYNCED,
+    CAUGHT_UP,
     /** A full copy follows. */
     COPY_START,
     /** Body: a part of the full copy. */
     CHUNK,
-    /** As {@link #SYNCED}, for a full copy. Body: the cuts. */
+    /** As {@link #CAUGHT_UP}, for a full copy. Body: the cuts. */
     COPY_END,
     /** Ends a hand-over's old term. Number: its last stamp. Body: the note. */
     NOTE,
     /** The voters have changed. Number: the new lineup. */
     LINEUP,
 
+    /** As {@link #RECORD}, for one that the probe showed the leader to lack. These come just before the position. */
+    MISSED,
     /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, whether it has room, and its last write. */
     POSITION,
     /** Number: the stamp up to which the copy is on disk. */
@@ -46,11 +50,15 @@ enum Item {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    void write(Out out) {
-        out.u8(ordinal());
+    Out writeHead(Out out, int shard, long session, long number, int bodyLength) {
+        return out.u8(ordinal()).varint(shard).varint(session).i64(number).varint(bodyLength);
+    }
+
+    boolean isLazy() {
+        return this == RECORD || this == ACK;
     }
 
     boolean isForLeader() {
-        return compareTo(POSITION) >= 0;
+        return compareTo(MISSED) >= 0;
     }
 }

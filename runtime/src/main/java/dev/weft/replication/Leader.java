@@ -27,10 +27,14 @@ import org.slf4j.LoggerFactory;
  * STARTING --the start is saved and the fence is stable--&gt;   SERVING
  * </pre>
  */
-final class Leader {
+final class Leader implements Flusher.Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
     private static final int UNSAVED_BYTES = 2 << 20;
+
+    /** Records that take this much do not wait for more. */
+    private static final int AMPLE_BYTES = UNSAVED_BYTES / 8;
+
     private static final long MOVE_PATIENCE_NANOS = 10_000_000_000L;
 
     /**
@@ -55,6 +59,7 @@ final class Leader {
     private final Replica replica;
     private final int self;
     private final List<Feed> feeds = new ArrayList<>();
+    private final Flusher flusher;
 
     private Phase phase;
     private Entry entry;
@@ -62,6 +67,12 @@ final class Leader {
     private byte @Nullable [] note;
     private int betterCopy = Node.NONE;
     private boolean lossLogged;
+
+    /** The one voter whose {@link Item#MISSED} records are taken, as another's may be of another history. */
+    private @Nullable Feed donor;
+
+    /** Every copy is flushed until this one and the first backup both have that stamp on disk. */
+    private long hedgedAt;
 
     /** Never falls. From the term's start on, it is on the disks of a quorum. */
     private long saved;
@@ -90,6 +101,7 @@ final class Leader {
         this.site = site;
         this.replica = replica;
         this.entry = entry;
+        flusher = new Flusher(site.flushTimer, this);
         term = entry.term();
         self = entry.primary();
         phase = entry.giver() == Node.NONE ? Phase.POLLING : Phase.AWAITING;
@@ -168,6 +180,11 @@ final class Leader {
             if (item == Item.ACK) {
                 feed.acknowledged(number);
                 advance();
+                if (saved < feed.acked()) {
+                    site.store.awaitCommits();
+                }
+            } else if (item == Item.MISSED) {
+                takeMissed(feed, number, body, offset, length);
             } else {
                 if (item == Item.CHUNK_TAKEN) {
                     moveProgressNanos = site.loop.nanoTime();
@@ -176,6 +193,16 @@ final class Leader {
                 step();
             }
             return;
+        }
+    }
+
+    /** Until it adopts, the copy is as it was when it probed, but for what the donor has added. */
+    private void takeMissed(Feed feed, long stamp, byte[] change, int offset, int length) {
+        if (phase == Phase.POLLING && donor == null && entry.voters().contains(feed.node)) {
+            donor = feed;
+        }
+        if (phase == Phase.POLLING && feed.equals(donor)) {
+            replica.append(stamp, change, offset, length);
         }
     }
 
@@ -246,6 +273,7 @@ final class Leader {
         phase = Phase.STARTING;
         replica.intact = true;
         replica.append(Stamp.of(term, 0), Item.NO_BODY, 0, 0);
+        site.store.sync();
     }
 
     long write(Out change) {
@@ -255,7 +283,51 @@ final class Leader {
         for (int i = 0; i < feeds.size(); i++) {
             feeds.get(i).send(stamp, change, saved);
         }
+        flusher.wrote();
+        if (writtenBytes - savedBytes > AMPLE_BYTES) {
+            flusher.hurry();
+        }
         return stamp;
+    }
+
+    void hurry() {
+        flusher.hurry();
+    }
+
+    void stop() {
+        flusher.stop();
+    }
+
+    @Override
+    public long written() {
+        return replica.stamp();
+    }
+
+    /** The backup's answer takes longer than the local sync, so the loop is not woken for that. */
+    @Override
+    public void flush(boolean all) {
+        hedgedAt = all ? replica.stamp() : hedgedAt;
+        Feed first = firstBackup();
+        if (first != null && Math.min(first.acked(), replica.durable()) >= hedgedAt) {
+            first.flush();
+            site.store.commit();
+        } else {
+            feeds.forEach(Feed::flush);
+            site.store.sync();
+        }
+    }
+
+    /** The backup that makes a save together with this copy. Null if none does, as while the voters change. */
+    private @Nullable Feed firstBackup() {
+        Feed first = null;
+        for (int i = feeds.size() - 1; i >= 0; i--) {
+            Feed feed = feeds.get(i);
+            if (feed.owesLineup() || moveFloor != NOT_YET) {
+                return null;
+            }
+            first = feed.caughtUp() && entry.voters().contains(feed.node) ? feed : first;
+        }
+        return entry.voters().size() > 1 ? first : null;
     }
 
     /** Some copy has more on disk, or the view has changed. */
@@ -265,6 +337,7 @@ final class Leader {
         if (rose) {
             saved = reached;
             countSavedBytes();
+            flusher.saved(saved);
         }
         if (phase == Phase.STARTING && saved > 0 && stable) {
             phase = Phase.SERVING;
@@ -359,7 +432,10 @@ final class Leader {
         if (early || !needed.intStream().allMatch(this::caughtUp)) {
             return false;
         }
-        moveFloor = Math.min(moveFloor, replica.stamp());
+        if (moveFloor == NOT_YET) {
+            moveFloor = replica.stamp();
+            flush(true);
+        }
         return needed.intStream().allMatch(node -> onDisk(node) >= moveFloor);
     }
 

@@ -13,19 +13,29 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers a batch's items into one message for each peer and lane, and its reports into one for the placer. */
+/**
+ * Gathers items into one message for each peer and lane, and reports into one for the placer. Records and
+ * acknowledgements are lazy: they leave with the next item that is not, when they fill a message, or after one to two
+ * {@link #LAZY_NANOS}. All else leaves at the end of the loop's batch.
+ */
 final class Outbox {
-    /** A larger message goes at once, so that the receiver never works on one for long. */
-    private static final int MESSAGE_BYTES = 192 << 10;
+    private static final long LAZY_NANOS = 100_000_000;
+
+    /** A larger message goes at once, so that the receiver never works on one for long, nor lags by more. */
+    private static final int MESSAGE_BYTES = 32 << 10;
+
+    private static final int KEPT_BYTES = 512 << 10;
 
     private final Loop loop;
     private final Links links;
     private final Membership membership;
     private final Long2ObjectOpenHashMap<Peer> peers = new Long2ObjectOpenHashMap<>();
-    private final List<Batch> waiting = new ArrayList<>();
+    private final List<Batch> due = new ArrayList<>();
     private final Out reports = new Out();
     private final Runnable flush = this::flush;
+    private final Runnable sendOld = this::sendOld;
     private boolean flushDue;
+    private boolean timerSet;
 
     /** The two ways to another node. */
     record Peer(long incarnation, Batch live, Batch bulk) {}
@@ -37,10 +47,12 @@ final class Outbox {
     }
 
     Peer peer(long incarnation) {
-        return peers.computeIfAbsent(
-                incarnation,
-                _ -> new Peer(
-                        incarnation, new Batch(incarnation, Lane.REPLICATION), new Batch(incarnation, Lane.BULK)));
+        Peer peer = peers.get(incarnation);
+        if (peer == null) {
+            peer = new Peer(incarnation, new Batch(incarnation, Lane.REPLICATION), new Batch(incarnation, Lane.BULK));
+            peers.put(incarnation, peer);
+        }
+        return peer;
     }
 
     void report(Report report) {
@@ -55,7 +67,7 @@ final class Outbox {
     /** Nothing of one incarnation may leave under the next. */
     void clear() {
         peers.clear();
-        waiting.clear();
+        due.clear();
         reports.truncate(0);
     }
 
@@ -68,14 +80,29 @@ final class Outbox {
 
     private void flush() {
         flushDue = false;
-        for (int i = 0; i < waiting.size(); i++) {
-            waiting.get(i).send();
+        for (int i = 0; i < due.size(); i++) {
+            due.get(i).flush();
         }
-        waiting.clear();
+        due.clear();
         if (reports.size() > 0) {
             byte[] bytes = reports.toBytes();
             reports.truncate(0);
             membership.place(bytes);
+        }
+    }
+
+    private void setTimer() {
+        if (!timerSet) {
+            timerSet = true;
+            loop.schedule(LAZY_NANOS, sendOld);
+        }
+    }
+
+    private void sendOld() {
+        timerSet = false;
+        for (Peer peer : peers.values()) {
+            peer.live.sendIfOld();
+            peer.bulk.sendIfOld();
         }
     }
 
@@ -85,6 +112,11 @@ final class Outbox {
         private final Lane lane;
         private Out items = new Out();
         private long backlog;
+        private boolean isDue;
+        private boolean asksForSync;
+
+        /** The timer has seen the first of the items. */
+        private boolean old;
 
         private Batch(long to, Lane lane) {
             this.to = to;
@@ -113,13 +145,27 @@ final class Outbox {
             }
         }
 
-        private Out begin(Item item, int shard, long session, long number, int length) {
-            if (items.size() == 0) {
-                waiting.add(this);
+        /** Has the peer sync and acknowledge, at once, all that it was given up to the end of the loop's batch. */
+        void askForSync() {
+            asksForSync = true;
+            sendSoon();
+        }
+
+        void sendSoon() {
+            if (!isDue) {
+                isDue = true;
+                due.add(this);
                 flushLater();
             }
-            item.write(items);
-            return items.varint(shard).varint(session).i64(number).varint(length);
+        }
+
+        private Out begin(Item item, int shard, long session, long number, int length) {
+            if (item.isLazy()) {
+                setTimer();
+            } else {
+                sendSoon();
+            }
+            return item.writeHead(items, shard, session, number, length);
         }
 
         /** Bytes that the peer has not taken, as of the last message: cheap enough to ask for each record. */
@@ -132,6 +178,24 @@ final class Outbox {
             return backlog;
         }
 
+        private void flush() {
+            if (asksForSync) {
+                Item.SYNC.writeHead(items, 0, 0, 0, 0);
+            }
+            isDue = false;
+            asksForSync = false;
+            send();
+        }
+
+        private void sendIfOld() {
+            if (old) {
+                sendSoon();
+            } else if (items.size() > 0) {
+                old = true;
+                setTimer();
+            }
+        }
+
         private void send() {
             if (items.size() > 0) {
                 links.send(to, lane, this);
@@ -141,7 +205,8 @@ final class Outbox {
 
         private void sent() {
             backlog();
-            items = Tail.emptied(items, 4 * MESSAGE_BYTES);
+            old = false;
+            items = Tail.emptied(items, KEPT_BYTES);
         }
 
         @Override

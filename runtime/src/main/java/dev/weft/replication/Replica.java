@@ -98,6 +98,13 @@ final class Replica {
         }
     }
 
+    void resign() {
+        if (leader != null) {
+            leader.stop();
+            leader = null;
+        }
+    }
+
     /** From now on the copy takes nothing from the leader that it followed. */
     void seal() {
         if (follower != null) {

@@ -109,6 +109,14 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public void hurry(int shard) {
+        Replica replica = shard < replicas.length ? replicas[shard] : null;
+        if (replica != null && replica.leader != null) {
+            replica.leader.hurry();
+        }
+    }
+
+    @Override
     public long written(int shard) {
         return served(shard).stamp();
     }
@@ -176,7 +184,7 @@ public final class Replicator implements Shards {
         self = Node.NONE;
         layout = Layout.EMPTY;
         for (Replica replica : held) {
-            replica.leader = null;
+            replica.resign();
             replica.seal();
         }
         givings.clear();
@@ -226,7 +234,7 @@ public final class Replicator implements Shards {
     private void endBrokenRoles(Replica replica) {
         Entry entry = layout.entry(replica.shard);
         if (replica.leader != null && replica.leader.term != entry.term() && entry.giver() != self) {
-            replica.leader = null;
+            replica.resign();
         }
         boolean takingOver = entry.primary() == self && entry.giver() != Node.NONE;
         int followed = takingOver ? entry.term() - 1 : entry.term();
@@ -239,7 +247,7 @@ public final class Replicator implements Shards {
         Entry entry = layout.entry(replica.shard);
         if (entry.giver() == self && replica.leader != null) {
             boolean sent = replica.leader.handOver(entry.primary());
-            replica.leader = null;
+            replica.resign();
             givings.add(new Giving(replica.shard, entry.term(), site.loop.nanoTime() + (sent ? HAND_OVER_NANOS : 0)));
             site.tickSoon();
         }
@@ -273,31 +281,47 @@ public final class Replicator implements Shards {
             long number = message.i64();
             int length = message.count();
             int offset = message.skip(length);
-            if (replica == null) {
-                continue;
-            }
             if (dry) {
-                if (item == Item.RECORD) {
+                if (item == Item.RECORD && replica != null) {
                     replica.copy().expect(message.array(), offset, length);
                 }
-            } else if (item == Item.PROBE) {
-                probed(replica, from, session, (int) number);
-            } else if (item.isForLeader()) {
-                if (replica.leader != null) {
-                    replica.leader.receive(from, session, item, number, message.array(), offset, length);
-                }
-            } else if (replica.follower != null && replica.follower.isSession(from, session)) {
-                replica.follower.receive(item, number, message.array(), offset, length);
+            } else if (item == Item.SYNC) {
+                sync(site.outbox.peer(from));
+            } else if (replica != null) {
+                deliver(replica, from, session, item, number, message.array(), offset, length);
             }
         }
     }
 
+    private void deliver(
+            Replica replica, long from, long session, Item item, long number, byte[] body, int offset, int length) {
+        if (item == Item.PROBE) {
+            probed(replica, from, session, (int) number, new In(body, offset, length));
+        } else if (item.isForLeader()) {
+            if (replica.leader != null) {
+                replica.leader.receive(from, session, item, number, body, offset, length);
+            }
+        } else if (replica.follower != null && replica.follower.isSession(from, session)) {
+            replica.follower.receive(item, number, body, offset, length);
+        }
+    }
+
+    /** Records on disk have put their acknowledgements in the peer's batch by the time that the action runs. */
+    private void sync(Outbox.Peer peer) {
+        long incarnation = membership.self();
+        site.whenDurable(() -> {
+            if (membership.self() == incarnation && self != Node.NONE) {
+                peer.live().sendSoon();
+            }
+        });
+    }
+
     /** This view is as new as the sender's, so a probe that does not match it is out of date. */
-    private void probed(Replica replica, long from, long session, int term) {
+    private void probed(Replica replica, long from, long session, int term, In probe) {
         Entry entry = layout.entry(replica.shard);
         if (entry.term() == term && layout.primary(replica.shard) == from && entry.involves(self)) {
             replica.seal();
-            replica.follower = new Follower(site, replica, from, session, term);
+            replica.follower = new Follower(site, replica, from, session, term, probe);
         }
     }
 

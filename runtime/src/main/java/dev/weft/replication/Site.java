@@ -13,6 +13,7 @@ final class Site {
     final Loop loop;
     final Store store;
     final Outbox outbox;
+    final FlushTimer flushTimer;
     final DiskQueue diskQueue = new DiskQueue();
 
     private Shards.@Nullable Listener listener;
@@ -25,6 +26,7 @@ final class Site {
         this.loop = loop;
         this.store = store;
         this.outbox = outbox;
+        this.flushTimer = new FlushTimer(loop);
         this.tick = tick;
     }
 
@@ -40,12 +42,13 @@ final class Site {
         return Objects.requireNonNull(listener, "the shards need a listener before the node joins");
     }
 
-    /** Runs the action once all that is in the log now is on disk, which may be at once. */
+    /** Syncs all that is in the log now, and then runs the action, which may be at once. */
     void whenDurable(Runnable action) {
         if (store.durable() >= store.appended()) {
             action.run();
         } else {
             diskQueue.add(store.appended(), action);
+            store.sync();
         }
     }
 

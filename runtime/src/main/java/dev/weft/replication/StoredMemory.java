@@ -69,6 +69,7 @@ public final class StoredMemory implements NodeMemory {
         highestEpoch = Math.max(highestEpoch, epoch);
         if (linesChanged) {
             write();
+            store.commit();
         } else if (!writeDue) {
             writeDue = true;
             loop.schedule(EPOCH_DELAY_NANOS, () -> {

@@ -6,29 +6,57 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs disk work off the loop, in the order given, and brings each outcome back under the loop lock. */
+/**
+ * Runs one piece of disk work at a time off the loop, and brings its outcome back under the loop lock.
+ *
+ * <p>The worker wakes the loop only for a failure, or if the outcome is awaited. It sets {@link #finished} and then reads
+ * {@link #awaited}, and the loop does the reverse, so at least one of them sees the other.
+ */
 final class Background {
     private final Loop loop;
     private final Executor executor;
+    private final Runnable perform = this::perform;
+    private final Runnable collect = this::collect;
     private boolean stopped;
+
+    /** Set from the start of the work until its outcome is reported. */
+    private @Nullable Consumer<@Nullable Throwable> outcome;
+
+    private Work work = () -> {};
+    private @Nullable Throwable failure;
+    private volatile boolean finished;
+    private volatile boolean awaited;
 
     Background(Loop loop, Executor executor) {
         this.loop = loop;
         this.executor = executor;
     }
 
-    /** The outcome is what the work threw, or null. */
-    void run(Work work, Consumer<@Nullable Throwable> outcome) {
-        if (!stopped) {
-            executor.execute(() -> {
-                Throwable failure = attempt(work);
-                loop.execute(() -> {
-                    if (!stopped) {
-                        outcome.accept(failure);
-                    }
-                });
-            });
+    /** The outcome is what the work threw, or null. A success is reported only after {@link #await}. */
+    void start(Work next, Consumer<@Nullable Throwable> itsOutcome) {
+        if (outcome != null) {
+            throw new IllegalStateException("the disk work before has not been reported");
         }
+        if (!stopped) {
+            work = next;
+            outcome = itsOutcome;
+            awaited = false;
+            executor.execute(perform);
+        }
+    }
+
+    /** Has the outcome of the present work reported as soon as there is one, but not inside this call. */
+    void await() {
+        if (outcome != null && !awaited) {
+            awaited = true;
+            if (finished) {
+                loop.atBatchEnd(collect);
+            }
+        }
+    }
+
+    boolean running() {
+        return outcome != null && !finished;
     }
 
     /** Starts no more work, and reports no more outcomes. */
@@ -36,12 +64,26 @@ final class Background {
         stopped = true;
     }
 
-    private static @Nullable Throwable attempt(Work work) {
+    private void perform() {
+        Throwable thrown = null;
         try {
             work.run();
-            return null;
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            return e;
+            thrown = e;
+        }
+        failure = thrown;
+        finished = true;
+        if (awaited || thrown != null) {
+            loop.execute(collect);
+        }
+    }
+
+    private void collect() {
+        Consumer<@Nullable Throwable> waiting = outcome;
+        if (waiting != null && finished && !stopped) {
+            finished = false;
+            outcome = null;
+            waiting.accept(failure);
         }
     }
 

@@ -9,6 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends records, and commits them in groups. Records gather in one buffer while the other is written as a frame.
+ * A commit starts when one is asked for, when much has gathered, or when a record has waited through a whole
+ * {@link #LAZY_NANOS}.
  *
  * <p>At most one frame is ever unsynced, so only the last can be torn. After a failed write or sync the file is never
  * written again: the same frame goes to a fresh one, and recovery skips it if it finds it twice.
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Log {
     private static final Logger LOG = LoggerFactory.getLogger(Log.class);
     private static final long STALL_NANOS = 1_000_000_000L;
+    private static final long LAZY_NANOS = 250_000_000;
 
     /**
      * A commit costs about as much CPU as a hundred records. So above 10,000 records a second, which no one caller who
@@ -41,6 +44,8 @@ final class Log {
     private final Contents contents;
     private final LongConsumer onDurable;
     private final Runnable flush = this::flush;
+    private final Runnable syncOld = this::syncOld;
+    private final int ampleBytes;
     final Segments segments;
 
     private FrameBuffer gathering = new FrameBuffer();
@@ -48,6 +53,7 @@ final class Log {
     /** The frame from {@link #durable} on, from when it is cut until it is on disk. Otherwise it has no records. */
     private FrameBuffer writing = new FrameBuffer();
 
+    private boolean writingAwaited;
     private long writingFloor;
     private long cutAtNanos;
     private long appended;
@@ -55,6 +61,15 @@ final class Log {
     private State state = State.IDLE;
     private @Nullable Segment current;
     private @Nullable String failure;
+
+    /** A commit is asked for that has not been cut, and whether its end is awaited. */
+    private boolean wanted;
+
+    private boolean wantedAwaited;
+    private boolean timerSet;
+
+    /** What had been appended when the timer was set. */
+    private long timerPosition;
 
     private long windowStartNanos;
     private int windowRecords;
@@ -66,7 +81,7 @@ final class Log {
     private long fileNumber;
 
     private enum State {
-        /** Everything is durable. */
+        /** No commit is under way or asked for. */
         IDLE,
         /** A flush will run, at the end of the batch or after a delay. */
         DUE,
@@ -88,6 +103,7 @@ final class Log {
         this.disk = disk;
         this.writer = writer;
         this.sizes = sizes;
+        this.ampleBytes = Math.min(AMPLE_BYTES, sizes.congested() / 4);
         this.owner = recovered.identity.mark();
         this.salt = recovered.salt();
         this.contents = recovered.contents;
@@ -106,11 +122,56 @@ final class Log {
         gathering.add(type, shard, stamp, body);
         appended += gathering.size() - before;
         windowRecords++;
-        if (state == State.IDLE) {
-            state = State.DUE;
-            loop.atBatchEnd(flush);
+        if (gathering.size() >= ampleBytes) {
+            commit();
+            awaitCommits();
         }
+        setTimer();
         return position;
+    }
+
+    void commit() {
+        if (wanted || gathering.recordBytes() == 0) {
+            return;
+        }
+        wanted = true;
+        if (state == State.IDLE) {
+            flushSoon();
+        } else {
+            writer.await();
+        }
+    }
+
+    void awaitCommits() {
+        wantedAwaited = wanted;
+        writingAwaited = true;
+        writer.await();
+    }
+
+    private void setTimer() {
+        if (!timerSet) {
+            timerSet = true;
+            timerPosition = appended;
+            loop.schedule(LAZY_NANOS, syncOld);
+        }
+    }
+
+    private void syncOld() {
+        timerSet = false;
+        if (durable + writing.recordBytes() < timerPosition) {
+            commit();
+        }
+        if (durable < timerPosition) {
+            awaitCommits();
+        }
+        if (appended > timerPosition) {
+            setTimer();
+        }
+    }
+
+    private void flushSoon() {
+        state = State.DUE;
+        loop.atBatchEnd(flush);
     }
 
     long appended() {
@@ -133,7 +194,9 @@ final class Log {
     /** One huge value on a healthy disk is not a reason to stop, so the lower limit applies only to a stall. */
     boolean full() {
         long waiting = appended - durable;
-        boolean stalled = writing.recordBytes() > 0 && loop.nanoTime() - cutAtNanos > STALL_NANOS;
+        boolean stalled = writing.recordBytes() > 0
+                && (state != State.WRITING || writer.running())
+                && loop.nanoTime() - cutAtNanos > STALL_NANOS;
         return waiting > (stalled ? 4L : 64L) * sizes.congested();
     }
 
@@ -145,7 +208,7 @@ final class Log {
             windowRecords = 0;
         }
         long gap = Math.max(busy ? BUSY_GAP_NANOS : 0, PACES_PER_COMMIT * loop.paceNanos());
-        if (now - cutAtNanos < gap && gathering.size() < AMPLE_BYTES) {
+        if (now - cutAtNanos < gap && gathering.size() < ampleBytes) {
             loop.schedule(cutAtNanos + gap - now, this::cut);
         } else {
             cut();
@@ -156,6 +219,9 @@ final class Log {
         FrameBuffer empty = writing;
         writing = gathering;
         gathering = empty;
+        writingAwaited = wantedAwaited;
+        wanted = false;
+        wantedAwaited = false;
         writingFloor = contents.floor(appended);
         cutAtNanos = loop.nanoTime();
         write();
@@ -180,9 +246,12 @@ final class Log {
         long offset = segment.offset;
         long start = durable;
         long floor = writingFloor;
-        writer.run(
+        writer.start(
                 () -> frame.commit(open(segment), offset, segment.number, owner, salt, start, floor),
                 thrown -> written(segment, thrown));
+        if (writingAwaited || wanted) {
+            writer.await();
+        }
     }
 
     private void written(Segment segment, @Nullable Throwable thrown) {
@@ -203,9 +272,9 @@ final class Log {
         segment.size = Math.max(segment.size, segment.offset);
         segment.end = durable;
         writing.clear();
-        state = appended == durable ? State.IDLE : State.DUE;
-        if (state == State.DUE) {
-            loop.atBatchEnd(flush);
+        state = State.IDLE;
+        if (wanted) {
+            flushSoon();
         }
         segments.release(writingFloor);
         onDurable.accept(durable);

@@ -142,6 +142,16 @@ public final class LogStore implements Store, Closeable {
     }
 
     @Override
+    public void commit() {
+        log.commit();
+    }
+
+    @Override
+    public void awaitCommits() {
+        log.awaitCommits();
+    }
+
+    @Override
     public long appended() {
         return log.appended();
     }

@@ -139,7 +139,7 @@ final class Segments {
             working = false;
             work();
         };
-        janitor.run(job, failure -> {
+        janitor.start(job, failure -> {
             if (failure == null) {
                 done.run();
                 next.run();
@@ -148,6 +148,7 @@ final class Segments {
             }
             outcomes.accept(failure);
         });
+        janitor.await();
     }
 
     private void fill(Segment spare) throws IOException {

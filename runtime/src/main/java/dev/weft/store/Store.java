@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each change shows in memory at once and is appended to one log. It is on disk once {@link #durable} reaches what
  * {@link #appended} was just after it. A crash keeps a prefix of all the changes, of all shards, in the order made.
+ * Changes go to the disk within about half a second, or when a caller asks.
  */
 public interface Store {
     /** The shards that have a copy here, ascending. */
@@ -35,6 +36,18 @@ public interface Store {
 
     /** Loads into the processor's cache what {@link Copy#expect} has named. */
     void fetchExpected();
+
+    /** Starts to write all changes up to the end of the loop's batch. Listeners may hear of that late, to spare a wake-up. */
+    void commit();
+
+    /** Has listeners hear of the commits so far as soon as they are on disk. */
+    void awaitCommits();
+
+    /** Commits, and awaits that. */
+    default void sync() {
+        commit();
+        awaitCommits();
+    }
 
     /** The log position after the newest change. */
     long appended();

@@ -21,6 +21,7 @@ final class Cluster {
 
     boolean writing = true;
     int valueBytes = 40;
+    double hurriedShare = 0.3;
 
     Cluster(long seed, int nodeCount, int machines, int shards) {
         time = new Timeline(seed);
@@ -91,6 +92,9 @@ final class Cluster {
         time.random.nextBytes(value);
         ledgers.get(shard)
                 .write(node, Ref.of("T", "k" + time.random.nextInt(12)), time.random.nextInt(8) == 0 ? null : value);
+        if (time.random.nextDouble() < hurriedShare) {
+            node.shards.hurry(shard);
+        }
     }
 
     Entry entry(int shard) {

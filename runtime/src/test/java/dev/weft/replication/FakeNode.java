@@ -43,6 +43,12 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
 
     long bulkBytes;
 
+    /** Counts the pieces of work that it has run, the disk's included. */
+    long runs;
+
+    /** Counts the messages that it has been given. */
+    long received;
+
     private record Route(long to, Lane lane) {}
 
     FakeNode(Timeline time, FakeControllers controllers, String name, String machine, MemoryDisk disk) {
@@ -121,6 +127,7 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
 
     void run(Runnable task) {
         if (alive) {
+            runs++;
             task.run();
             while (!batchEnd.isEmpty()) {
                 batchEnd.removeFirst().run();
@@ -159,6 +166,7 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     }
 
     private void deliver(long from, long epoch, Lane lane, byte[] message) {
+        received++;
         if (view.epoch() < epoch) {
             fetchView();
         }

@@ -40,6 +40,7 @@ class RandomFaultsTest {
             random = new Random(seed * 0x9E3779B97F4A7C15L);
             int nodes = 1 + random.nextInt(7);
             cluster = new Cluster(seed, nodes, 1 + random.nextInt(nodes), 1 + random.nextInt(10));
+            cluster.hurriedShare = new double[] {0, 0.1, 1}[(int) (seed % 3)];
         }
 
         void run() {

@@ -15,6 +15,9 @@ final class Timeline {
     private long now;
     private long scheduled;
 
+    /** Makes every delay the same. */
+    boolean steady;
+
     private record Event(long at, long order, Runnable action) {}
 
     Timeline(long seed) {
@@ -31,7 +34,7 @@ final class Timeline {
 
     /** Mostly short, now and then fifty times as long. */
     long delay() {
-        return random.nextLong(random.nextInt(20) == 0 ? 50 * MILLI : MILLI);
+        return steady ? MILLI / 2 : random.nextLong(random.nextInt(20) == 0 ? 50 * MILLI : MILLI);
     }
 
     /** Returns whether the condition came true in time. */

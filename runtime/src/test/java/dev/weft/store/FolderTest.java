@@ -32,6 +32,7 @@ class FolderTest {
         final LinkedBlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
         void awaitDurable(Store store) throws InterruptedException {
+            store.sync();
             for (long position = store.appended(); store.durable() < position; ) {
                 tasks.take().run();
             }

@@ -39,6 +39,11 @@ class RecoveryTest {
             for (int i = 0; i < steps; i++) {
                 change(rig.store);
                 history.put(rig.store.appended(), state(rig.store));
+                switch (random.nextInt(4)) {
+                    case 0 -> rig.store.commit();
+                    case 1 -> rig.store.sync();
+                    default -> {}
+                }
                 for (int n = random.nextInt(12); n > 0; n--) {
                     rig.step(random);
                 }

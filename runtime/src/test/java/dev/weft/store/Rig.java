@@ -65,8 +65,9 @@ final class Rig implements ThreadlessLoop {
         }
     }
 
-    /** Fires the timers that are set, then runs until nothing but timers is left. */
+    /** Asks for a sync and fires the timers that are set, then runs until nothing but timers is left. */
     void settle() {
+        store.sync();
         tasks.addAll(timers);
         timers.clear();
         while (!tasks.isEmpty() || !writer.isEmpty() || !janitor.isEmpty()) {

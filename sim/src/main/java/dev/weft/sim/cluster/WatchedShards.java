@@ -67,6 +67,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public void hurry(int shard) {
+        shards.hurry(shard);
+    }
+
+    @Override
     public long written(int shard) {
         return shards.written(shard);
     }

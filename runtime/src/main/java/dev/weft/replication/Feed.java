@@ -1,6 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.model.Stamp;
+import dev.weft.store.Change;
 import dev.weft.store.Store;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -106,7 +107,7 @@ final class Feed {
         session = site.newSession();
         lane = peer.live();
         Out body = new Out().i64(replica.stamp()).i64(replica.cuts().lastWrite(replica.stamp()));
-        lane.add(Item.PROBE, replica.shard, session, term, body);
+        lane.add(Item.PROBE, replica.shard, session, term, body.array(), 0, body.size());
         if (owesLineup()) {
             askToStore(lineupOwed);
         }
@@ -207,14 +208,14 @@ final class Feed {
     }
 
     /** A copy that saves depend on is never given up: the leader's congestion bounds what is queued for it. */
-    void send(long stamp, Out change, long saved) {
+    void send(long stamp, Change change, long saved) {
         if (state != State.LIVE && state != State.COPYING) {
             return;
         }
         if (lane.lastBacklog() > BACKLOG_BYTES && acked < saved && lane.backlog() > BACKLOG_BYTES) {
             pause();
         } else {
-            lane.add(Item.RECORD, replica.shard, session, stamp, change);
+            lane.addRecord(replica.shard, session, stamp, change);
         }
     }
 

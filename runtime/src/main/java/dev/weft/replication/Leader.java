@@ -1,14 +1,15 @@
 package dev.weft.replication;
 
 import dev.weft.membership.View;
+import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.placement.Report;
 import dev.weft.placement.Report.Kind;
+import dev.weft.store.Change;
 import dev.weft.wire.In;
-import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -276,10 +277,10 @@ final class Leader implements Flusher.Copies {
         site.store.sync();
     }
 
-    long write(Out change) {
-        long stamp = replica.stamp() + 1;
-        replica.append(stamp, change.array(), 0, change.size());
-        writtenBytes += change.size() + Long.BYTES;
+    /** The change is only a buffer. */
+    long write(Ref ref, byte @Nullable [] value, Change change) {
+        long stamp = replica.write(ref, value, change);
+        writtenBytes += change.length() + Long.BYTES;
         for (int i = 0; i < feeds.size(); i++) {
             feeds.get(i).send(stamp, change, saved);
         }

@@ -6,7 +6,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.placement.Report;
-import dev.weft.wire.Bytes;
+import dev.weft.store.Change;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -134,14 +134,15 @@ final class Outbox {
             }
         }
 
-        /** A huge body is kept, not copied. */
-        void add(Item item, int shard, long session, long number, Out body) {
-            if (body.size() <= Bytes.HUGE) {
-                add(item, shard, session, number, body.array(), 0, body.size());
-            } else {
-                begin(item, shard, session, number, body.size());
-                links.sendHuge(to, lane, this, body);
+        /** A huge value is kept, not copied. */
+        void addRecord(int shard, long session, long stamp, Change change) {
+            Out head = change.head();
+            begin(Item.RECORD, shard, session, stamp, change.length()).raw(head.array(), 0, head.size());
+            if (change.rest().length > 0) {
+                links.sendHuge(to, lane, this, Out.holding(change.rest()));
                 sent();
+            } else if (items.size() > MESSAGE_BYTES) {
+                send();
             }
         }
 

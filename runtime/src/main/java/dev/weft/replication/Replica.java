@@ -1,6 +1,8 @@
 package dev.weft.replication;
 
+import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
+import dev.weft.store.Change;
 import dev.weft.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,16 @@ final class Replica {
         copy.apply(stamp, change, offset, length);
         tail.add(stamp, change, offset, length, site.tailBytes());
         site.diskQueue.add(site.store.appended(), this, stamp);
+    }
+
+    /** Makes the next record of this term, leaves it in the buffer, and returns its stamp. */
+    long write(Ref ref, byte @Nullable [] value, Change change) {
+        long stamp = copy.stamp() + 1;
+        copy.write(stamp, ref, value, change);
+        // The tail reads none of a huge record.
+        tail.add(stamp, change.head().array(), 0, change.length(), site.tailBytes());
+        site.diskQueue.add(site.store.appended(), this, stamp);
+        return stamp;
     }
 
     /** Puts a full copy in this one's place. */

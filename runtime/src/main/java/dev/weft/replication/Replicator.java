@@ -10,9 +10,9 @@ import dev.weft.placement.History;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.placement.Report;
+import dev.weft.store.Change;
 import dev.weft.store.Store;
 import dev.weft.wire.In;
-import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,8 +25,6 @@ public final class Replicator implements Shards {
     /** A hand-over is a pause for its callers, so one that hangs is ended well inside their five seconds. */
     private static final long HAND_OVER_NANOS = 3_000_000_000L;
 
-    private static final int CHANGE_BUFFER_BYTES = 1 << 20;
-
     /** A shorter message has too few records for their cache misses to overlap. */
     private static final int LOOKAHEAD_BYTES = 300;
 
@@ -37,11 +35,11 @@ public final class Replicator implements Shards {
     /** By shard; null where there is no copy. Empty until the first join. */
     private @Nullable Replica[] replicas = new Replica[0];
 
+    private final Change change = new Change();
     private final List<Replica> held = new ArrayList<>();
     private final List<Giving> givings = new ArrayList<>();
     private Layout layout = Layout.EMPTY;
     private int self = Node.NONE;
-    private Out change = new Out();
     private boolean writersAwaitDisk;
 
     /** A hand-over from this node into that term. */
@@ -101,10 +99,8 @@ public final class Replicator implements Shards {
 
     @Override
     public long write(int shard, Ref ref, byte @Nullable [] value) {
-        change.truncate(0);
-        served(shard).copy().describe(ref, value, change);
-        long stamp = leader(shard).write(change);
-        change = Tail.emptied(change, CHANGE_BUFFER_BYTES);
+        long stamp = leader(shard).write(ref, value, change);
+        change.clear();
         return stamp;
     }
 

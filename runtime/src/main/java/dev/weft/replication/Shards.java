@@ -20,7 +20,7 @@ public interface Shards {
 
     /**
      * Sets the value, or with null deletes it, and returns the record's stamp. Records are saved in stamp order.
-     * The bytes sent and written follow the difference from the value before.
+     * The bytes sent and written follow the difference from the value before. The value may be kept, so it must never change.
      */
     long write(int shard, Ref ref, byte @Nullable [] value);
 

@@ -8,33 +8,67 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that turn one key's value into the next: the key, a kind, and then nothing, the whole value, or a patch. A
- * patch is a check of the value that it was made against, the new length, and a {@link Delta}.
+ * patch is a check of the value that it was made against, the new length, and {@link Delta} steps.
+ *
+ * <p>An instance is a buffer that holds the change that a copy last made. The bytes are its head and then its rest.
  */
-final class Change {
+public final class Change {
     private static final int DELETE = 0;
     private static final int PUT = 1;
     private static final int PATCH = 2;
     private static final int CHECKED_BYTES = 4096;
+    private static final int MAX_KEPT_BYTES = 1 << 20;
 
-    private Change() {}
+    /** Longer steps would take long to find, and a whole value is passed on without a copy. */
+    private static final int MAX_STEPS_BYTES = Bytes.HUGE / 2;
 
-    static void describe(Table table, Ref ref, byte @Nullable [] value, Out out) {
-        out.bytes(ref.bytes());
+    private Out head = new Out();
+    private byte[] rest = Bytes.NONE;
+
+    public Out head() {
+        return head;
+    }
+
+    /** Empty, or a {@linkplain Bytes#HUGE huge} value that never changes. */
+    public byte[] rest() {
+        return rest;
+    }
+
+    public int length() {
+        return head.size() + rest.length;
+    }
+
+    /** Lets go of whatever is large. */
+    public void clear() {
+        head = head.array().length > MAX_KEPT_BYTES ? new Out() : head;
+        head.truncate(0);
+        rest = Bytes.NONE;
+    }
+
+    /** Sets the value in the table, or with null deletes it, and becomes that change. A large value is kept. */
+    void write(Table table, Ref ref, byte @Nullable [] value) {
+        clear();
+        head.bytes(ref.bytes());
+        Table.Cursor old = table.seek(ref);
         if (value == null) {
-            out.u8(DELETE);
+            head.u8(DELETE);
+            old.remove();
             return;
         }
-        int start = out.size();
-        Slice old = table.get(Table.hash(ref.hash()), Slice.of(ref.bytes()));
-        if (old != null) {
-            out.u8(PATCH).i32(check(old)).varint(value.length);
-            Delta.write(old, value, out);
-            if (out.size() - start <= value.length) {
-                return;
+        int start = head.size();
+        int limit = start + Math.min(value.length, MAX_STEPS_BYTES);
+        if (!old.found()
+                || !Delta.write(
+                        old.value(), value, head.u8(PATCH).i32(check(old)).varint(value.length), limit)) {
+            head.truncate(start);
+            head.u8(PUT);
+            if (value.length > Bytes.HUGE) {
+                rest = value;
+            } else {
+                head.raw(value, 0, value.length);
             }
-            out.truncate(start);
         }
-        out.u8(PUT).raw(value, 0, value.length);
+        old.put(Slice.of(ref.bytes()), Slice.of(value), true);
     }
 
     /** The unsigned hash of a non-empty change's key. */
@@ -42,42 +76,41 @@ final class Change {
         return Integer.toUnsignedLong(Table.hash(Slice.read(change.in())));
     }
 
-    /** Changes nothing if it throws. */
-    static void apply(Table table, Slice change) {
+    /** Changes nothing if it throws. With {@code keep}, a large value is not copied out of the change. */
+    static void apply(Table table, Slice change, boolean keep) {
         if (change.length() == 0) {
             return;
         }
         In in = change.in();
         Slice key = Slice.read(in);
-        int hash = Table.hash(key);
+        Table.Cursor old = table.seek(Table.hash(key), key);
         switch (in.u8()) {
-            case DELETE -> table.remove(hash, key);
-            case PUT -> table.put(hash, key, Slice.next(in, in.remaining()), false);
-            case PATCH -> patch(table, hash, key, in);
+            case DELETE -> old.remove();
+            case PUT -> old.put(key, Slice.next(in, in.remaining()), keep);
+            case PATCH -> patch(old, key, in);
             default -> throw new IllegalArgumentException("malformed change: its kind is unknown");
         }
     }
 
-    private static void patch(Table table, int hash, Slice key, In in) {
-        Bucket bucket = table.bucket(hash);
-        int slot = bucket.find(hash, key);
-        if (slot < 0 || in.i32() != check(bucket.value(slot))) {
+    private static void patch(Table.Cursor old, Slice key, In in) {
+        if (!old.found() || in.i32() != check(old)) {
             throw new IllegalArgumentException(
                     "a change to " + new Ref(key.toBytes()) + " was made against another value than this copy has");
         }
         int length = in.count();
-        Slice steps = Slice.next(in, in.remaining());
-        if (Delta.check(steps, bucket.value(slot).length(), length) && table.resize(bucket, slot, length)) {
-            Delta.apply(steps, null, bucket.writableValue(slot));
+        Rope large = old.large();
+        if (large == null && old.isSmall(length)) {
+            Delta.apply(in, old.value(), length, old.draft(key, length));
+            old.putDraft(length);
         } else {
-            Slice value = table.draft(length);
-            Delta.apply(steps, bucket.value(slot), value);
-            table.put(hash, key, value, true);
+            old.put(key, (large == null ? Rope.copying(old.value()) : large).patched(in, length));
         }
     }
 
     /** Catches copies that have drifted apart, at a cost that does not grow with the value. */
-    private static int check(Slice value) {
-        return Bytes.checksum(value.array(), value.offset(), Math.min(value.length(), CHECKED_BYTES)) + value.length();
+    private static int check(Table.Cursor old) {
+        Rope large = old.large();
+        Slice start = large == null ? old.value() : Slice.of(large.head(Math.min(large.length(), CHECKED_BYTES)));
+        return Bytes.checksum(start.array(), start.offset(), start.length()) + old.length();
     }
 }

@@ -12,12 +12,21 @@ import org.jspecify.annotations.Nullable;
  * others write more than that, it matches them twice over, a chunk at a time between the loop's other work.
  */
 final class Compactor {
+    private static final long LOOK_AGAIN_NANOS = 1_000_000_000;
+
     private final Loop loop;
     private final Log log;
     private final Contents contents;
     private final int chunkBytes;
 
+    private final Out chunk = new Out(0);
+
     private @Nullable Snapshot snapshot;
+
+    /** After finding nothing to do, it does not look again before this position or this time. */
+    private long quietUntil;
+
+    private long quietUntilNanos;
 
     /** The log position after this class's last record. All that follows is others'. */
     private long seen;
@@ -36,17 +45,25 @@ final class Compactor {
     }
 
     void committed() {
-        creditBytes = Math.max(creditBytes, 0) + 2 * (log.appended() - seen);
+        long others = log.appended() - seen;
         seen = log.appended();
+        if (seen < quietUntil && loop.nanoTime() - quietUntilNanos < 0) {
+            return;
+        }
+        creditBytes = Math.max(creditBytes, 0) + 2 * others;
         if (!stepDue) {
             step();
+        }
+        if (others == 0) {
+            log.commit();
+            log.awaitCommits();
         }
     }
 
     private void step() {
         stepDue = false;
         long before = log.appended();
-        if (snapshot != null && contents.copies.get(snapshot.shard) != snapshot.copy) {
+        if (snapshot != null && contents.copies().get(snapshot.shard) != snapshot.copy) {
             snapshot = null;
         }
         if (snapshot == null) {
@@ -54,6 +71,8 @@ final class Compactor {
         }
         if (snapshot == null) {
             creditBytes = 0;
+            quietUntil = log.appended() + chunkBytes;
+            quietUntilNanos = loop.nanoTime() + LOOK_AGAIN_NANOS;
         } else if (!writeChunk(snapshot)) {
             snapshot = null;
         }
@@ -71,11 +90,11 @@ final class Compactor {
         if (log.segments.closedBytesAfter(floor) <= allowed) {
             return null;
         }
-        if (contents.metaBase == floor) {
-            contents.metaBase = log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta));
+        if (contents.metaBase() == floor) {
+            contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta())));
             return maybeBegin();
         }
-        for (var entry : contents.copies.entrySet()) {
+        for (var entry : contents.copies().entrySet()) {
             CopyState copy = entry.getValue();
             if (copy.base == floor) {
                 long base = log.append(RecordType.SNAPSHOT, entry.getKey(), 0, Slice.of(Bytes.NONE));
@@ -88,12 +107,12 @@ final class Compactor {
 
     /** False if it was the last. */
     private boolean writeChunk(Snapshot running) {
-        Out chunk = new Out();
+        chunk.truncate(0);
         boolean more = running.scan.next(chunk, chunkBytes);
         log.append(RecordType.SNAPSHOT_CHUNK, running.shard, 0, Slice.of(chunk));
         if (!more) {
             log.append(RecordType.SNAPSHOT_END, running.shard, 0, Slice.of(running.copy.meta));
-            running.copy.base = running.base;
+            contents.rebase(running.copy, running.base);
         }
         return more;
     }

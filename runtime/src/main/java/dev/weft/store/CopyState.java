@@ -8,11 +8,11 @@ final class CopyState {
     long stamp;
     byte[] meta;
 
-    /** The log position from which the copy can be rebuilt. */
+    /** The log position from which the copy can be rebuilt. Only {@link Contents} changes it. */
     long base;
 
-    CopyState(long base) {
-        this.table = new Table();
+    CopyState(Pages pages, long base) {
+        this.table = new Table(pages);
         this.meta = Bytes.NONE;
         this.base = base;
     }
@@ -27,8 +27,8 @@ final class CopyState {
         this.base = image.base;
     }
 
-    void apply(long changeStamp, Slice change) {
-        Change.apply(table, change);
+    void apply(long changeStamp, Slice change, boolean keep) {
+        Change.apply(table, change, keep);
         stamp = changeStamp;
     }
 

@@ -17,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Delta {
     private static final int MIN_RUN = 8;
     private static final int SURE_RUN = 32;
-    private static final int MISSES_BEFORE_INDEX = 64;
+    private static final int MISSES_BEFORE_INDEX = 16;
     private static final int MIN_INDEXED_BYTES = 512;
     private static final int MAX_SAMPLES = 4096;
-    private static final int SPARE_BYTES = 4096;
 
     private final byte[] old;
     private final int oldStart;
@@ -40,11 +39,12 @@ final class Delta {
         this.value = value;
     }
 
-    static void write(Slice old, byte[] value, Out out) {
-        new Delta(old, value).write(out);
+    /** False if it gave up, because the buffer would grow past the limit. */
+    static boolean write(Slice old, byte[] value, Out out, int limit) {
+        return new Delta(old, value).write(out, limit);
     }
 
-    private void write(Out out) {
+    private boolean write(Out out, int limit) {
         int endShift = oldLength - value.length;
         int covered = 0;
         int misses = 0;
@@ -59,28 +59,31 @@ final class Delta {
             }
             if (run == 0) {
                 // Ever longer strides through new content. Odd, so that they still meet the samples.
-                at += (misses++ >> 8) | 1;
+                at += 4 + ((misses++ >> 8) | 1);
                 continue;
             }
             int from = at;
             while (from > covered && from + shift > 0 && value[from - 1] == old[oldStart + from + shift - 1]) {
                 from--;
             }
+            if (from - covered > limit - out.size()) {
+                return false;
+            }
             at += run;
             literal(out, covered, from).varint(at - from).varint(from + shift);
             covered = at;
             misses = run >= SURE_RUN ? 0 : misses + 1;
         }
+        if (value.length - covered > limit - out.size()) {
+            return false;
+        }
         if (covered < value.length) {
             literal(out, covered, value.length).varint(0);
         }
+        return true;
     }
 
-    /** Steps that become huge get room for the whole value at once, which is cheaper than doubling. */
     private Out literal(Out out, int from, int to) {
-        if (out.size() <= Bytes.HUGE && out.size() + to - from > Bytes.HUGE) {
-            out.reserve(value.length + SPARE_BYTES);
-        }
         return out.varint(to - from).raw(value, from, to - from);
     }
 
@@ -117,43 +120,49 @@ final class Delta {
         return print;
     }
 
-    /** Checks the steps against both lengths. True if they leave every run where it is. */
-    static boolean check(Slice steps, int oldLength, int newLength) {
-        In in = steps.in();
-        boolean inPlace = true;
-        long at = 0;
-        while (in.remaining() > 0) {
-            at += Slice.read(in).length();
-            int run = in.count();
-            if (run > 0) {
-                int from = in.count();
-                if (from > oldLength - run) {
-                    throw new IllegalArgumentException("malformed change: it copies from past the old value's end");
-                }
-                inPlace &= from == at;
-                at += run;
-            }
-        }
-        if (at != newLength) {
-            throw new IllegalArgumentException("malformed change: it makes " + at + " bytes, not " + newLength);
-        }
-        return inPlace;
+    /** Takes the parts of a new value, in order. */
+    interface Follower {
+        void literal(byte[] bytes, int offset, int length);
+
+        void run(int from, int length);
     }
 
-    /** Follows checked steps. With no old value, the target is the old value and the steps are in place. */
-    static void apply(Slice steps, @Nullable Slice old, Slice target) {
-        In in = steps.in();
-        int at = target.offset();
-        while (in.remaining() > 0) {
-            Slice literal = Slice.read(in);
-            literal.copyTo(target.array(), at);
-            at += literal.length();
-            int run = in.count();
-            int from = run > 0 ? in.count() : 0;
-            if (old != null) {
-                System.arraycopy(old.array(), old.offset() + from, target.array(), at, run);
+    /** Reads steps to the end of the input. Those that do not fit both lengths are an IllegalArgumentException. */
+    static void follow(In steps, int oldLength, int newLength, Follower follower) {
+        int left = newLength;
+        while (steps.remaining() > 0) {
+            int literal = steps.count();
+            int offset = steps.skip(literal);
+            int run = steps.count();
+            int from = run > 0 ? steps.count() : 0;
+            if (from > oldLength - run || run > left - literal) {
+                throw new IllegalArgumentException("malformed change: it goes past the end of a value");
             }
-            at += run;
+            left -= literal + run;
+            follower.literal(steps.array(), offset, literal);
+            if (run > 0) {
+                follower.run(from, run);
+            }
+        }
+        if (left != 0) {
+            throw new IllegalArgumentException("malformed change: it makes " + left + " bytes too few");
+        }
+    }
+
+    /** Appends the new value to the buffer. */
+    static void apply(In steps, Slice old, int newLength, Out value) {
+        follow(steps, old.length(), newLength, new Appender(old, value));
+    }
+
+    private record Appender(Slice old, Out value) implements Follower {
+        @Override
+        public void literal(byte[] bytes, int offset, int length) {
+            value.raw(bytes, offset, length);
+        }
+
+        @Override
+        public void run(int from, int length) {
+            value.raw(old.array(), old.offset() + from, length);
         }
     }
 }

@@ -23,13 +23,25 @@ final class FrameBuffer {
     }
 
     void add(RecordType type, int shard, long stamp, Slice body) {
-        type.writeHead(latest, shard, stamp, body.length());
-        if (body.length() <= Bytes.HUGE) {
-            latest.raw(body.array(), body.offset(), body.length());
+        add(type, shard, stamp, body, Bytes.NONE);
+    }
+
+    /** The record's body is the two parts together. */
+    void add(RecordType type, int shard, long stamp, Slice head, byte[] rest) {
+        type.writeHead(latest, shard, stamp, head.length() + rest.length);
+        add(head);
+        if (rest.length > 0) {
+            add(Slice.of(rest));
+        }
+    }
+
+    private void add(Slice part) {
+        if (part.length() <= Bytes.HUGE) {
+            latest.raw(part.array(), part.offset(), part.length());
         } else {
-            earlierBytes = Math.addExact(size(), body.length());
+            earlierBytes = Math.addExact(size(), part.length());
             earlier.add(Slice.of(latest));
-            earlier.add(body);
+            earlier.add(part);
             latest = new Out(FIRST_BYTES);
         }
     }

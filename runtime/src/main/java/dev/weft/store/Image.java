@@ -12,7 +12,7 @@ import java.util.List;
  * to a section that is partly here wait for the rest. Changes to higher hashes are dropped: later chunks include them.
  */
 final class Image {
-    final Table table = new Table();
+    final Table table;
 
     /** The log position of the record that began it. */
     final long base;
@@ -26,7 +26,8 @@ final class Image {
     private long partialTo;
     private final List<byte[]> waiting = new ArrayList<>();
 
-    Image(long base) {
+    Image(Pages pages, long base) {
+        this.table = new Table(pages);
         this.base = base;
     }
 
@@ -59,7 +60,7 @@ final class Image {
         stamp = takenAt;
         Slice bytes = Slice.next(in, in.remaining());
         if (bytes.length() == length) {
-            load(bytes, to, depth);
+            load(bytes, to, depth, false);
             return;
         }
         if (offset == 0) {
@@ -69,19 +70,19 @@ final class Image {
         bytes.copyTo(partial, offset);
         partialBytes += bytes.length();
         if (partialBytes == length) {
-            load(Slice.of(partial), to, depth);
+            load(Slice.of(partial), to, depth, true);
             partial = Bytes.NONE;
             partialBytes = 0;
-            waiting.forEach(change -> Change.apply(table, Slice.of(change)));
+            waiting.forEach(change -> Change.apply(table, Slice.of(change), true));
             waiting.clear();
         }
     }
 
-    void apply(long changeStamp, Slice change) {
+    void apply(long changeStamp, Slice change, boolean keep) {
         if (started && change.length() > 0) {
             long hash = Change.hash(change);
             if (hash < filled) {
-                Change.apply(table, change);
+                Change.apply(table, change, keep);
             } else if (hash < partialTo) {
                 waiting.add(change.toBytes());
             }
@@ -89,13 +90,13 @@ final class Image {
         stamp = changeStamp;
     }
 
-    private void load(Slice section, long to, int depth) {
+    private void load(Slice section, long to, int depth, boolean keep) {
         // Taking the source's shape first saves moving each entry through a series of splits.
         table.splitTo((int) filled, depth);
-        table.bucket((int) filled).reserve(Math.min(section.length(), Bucket.MAX_BYTES));
         for (In in = section.in(); in.remaining() > 0; ) {
             Slice key = Slice.read(in);
-            table.put(Table.hash(key), key, Slice.read(in), false);
+            Slice value = Slice.read(in);
+            table.seek(Table.hash(key), key).put(key, value, keep && value.length() > section.length() / 2);
         }
         filled = to;
     }

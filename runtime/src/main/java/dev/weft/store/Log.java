@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.loop.Loop;
+import dev.weft.wire.Bytes;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -117,9 +118,14 @@ final class Log {
 
     /** Returns the record's position. */
     long append(RecordType type, int shard, long stamp, Slice body) {
+        return append(type, shard, stamp, body, Bytes.NONE);
+    }
+
+    /** The record's body is the two parts together. */
+    long append(RecordType type, int shard, long stamp, Slice head, byte[] rest) {
         long position = appended;
         int before = gathering.size();
-        gathering.add(type, shard, stamp, body);
+        gathering.add(type, shard, stamp, head, rest);
         appended += gathering.size() - before;
         windowRecords++;
         if (gathering.size() >= ampleBytes) {

@@ -3,7 +3,6 @@ package dev.weft.store;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.wire.Bytes;
-import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,7 +46,7 @@ public final class LogStore implements Store, Closeable {
         this.damage = recovered.damage;
         this.log = new Log(loop, disk, this.writer, this.janitor, sizes, recovered, this::committed);
         this.compactor = new Compactor(loop, log, contents, sizes.chunk());
-        contents.copies.forEach(this::adopt);
+        contents.copies().forEach(this::adopt);
     }
 
     /** Locks the folder, making it if need be, and reads it. That blocks, so the caller must not hold the loop lock. */
@@ -95,7 +94,7 @@ public final class LogStore implements Store, Closeable {
 
     @Override
     public int[] shards() {
-        return contents.copies.keySet().stream().mapToInt(Integer::intValue).toArray();
+        return contents.copies().keySet().stream().mapToInt(Integer::intValue).toArray();
     }
 
     @Override
@@ -105,14 +104,15 @@ public final class LogStore implements Store, Closeable {
 
     @Override
     public Copy create(int shard) {
-        CopyState state = new CopyState(log.append(RecordType.CREATE, shard, 0, EMPTY));
-        contents.copies.put(shard, state);
+        CopyState state = new CopyState(contents.pages, log.append(RecordType.CREATE, shard, 0, EMPTY));
+        contents.setCopy(shard, state);
         return adopt(shard, state);
     }
 
     @Override
     public void drop(int shard) {
-        if (contents.copies.remove(shard) != null) {
+        if (copies.containsKey(shard)) {
+            contents.setCopy(shard, null);
             copies.remove(shard).gone = true;
             log.append(RecordType.DROP, shard, 0, EMPTY);
         }
@@ -120,20 +120,19 @@ public final class LogStore implements Store, Closeable {
 
     @Override
     public Staged stage(int shard) {
-        Image image = new Image(log.append(RecordType.STAGE, shard, 0, EMPTY));
-        contents.staged.put(shard, image);
+        Image image = new Image(contents.pages, log.append(RecordType.STAGE, shard, 0, EMPTY));
+        contents.setStaged(shard, image);
         return new LoggedStage(shard, image);
     }
 
     @Override
     public byte[] meta() {
-        return contents.meta;
+        return contents.meta();
     }
 
     @Override
     public void setMeta(byte[] meta) {
-        contents.meta = meta.clone();
-        contents.metaBase = log.append(RecordType.NODE_META, 0, 0, Slice.of(meta));
+        contents.setMeta(meta.clone(), log.append(RecordType.NODE_META, 0, 0, Slice.of(meta)));
     }
 
     @Override
@@ -179,6 +178,11 @@ public final class LogStore implements Store, Closeable {
     @Override
     public @Nullable Damage damage() {
         return damage;
+    }
+
+    @Override
+    public long offHeapBytes() {
+        return contents.pages.bytes();
     }
 
     @Override
@@ -247,8 +251,8 @@ public final class LogStore implements Store, Closeable {
         @Override
         public byte @Nullable [] read(Ref ref) {
             lookahead.fetch();
-            Slice value = state.table.get(Table.hash(ref.hash()), Slice.of(ref.bytes()));
-            return value == null ? null : value.toBytes();
+            Table.Cursor cursor = state.table.seek(ref);
+            return cursor.found() ? cursor.copyOfValue() : null;
         }
 
         @Override
@@ -267,9 +271,12 @@ public final class LogStore implements Store, Closeable {
         }
 
         @Override
-        public void describe(Ref ref, byte @Nullable [] value, Out change) {
+        public void write(long stamp, Ref ref, byte @Nullable [] value, Change change) {
+            checkPresent();
             lookahead.fetch();
-            Change.describe(state.table, ref, value, change);
+            change.write(state.table, ref, value);
+            state.stamp = stamp;
+            log.append(RecordType.CHANGE, shard, stamp, Slice.of(change.head()), change.rest());
         }
 
         @Override
@@ -288,7 +295,7 @@ public final class LogStore implements Store, Closeable {
         public void apply(long stamp, byte[] change, int offset, int length) {
             checkPresent();
             Slice body = new Slice(change, offset, length);
-            state.apply(stamp, body);
+            state.apply(stamp, body, length > Bytes.HUGE);
             log.append(RecordType.CHANGE, shard, stamp, body);
         }
 
@@ -325,7 +332,7 @@ public final class LogStore implements Store, Closeable {
         public void apply(long stamp, byte[] change, int offset, int length) {
             checkPresent();
             Slice body = new Slice(change, offset, length);
-            image.apply(stamp, body);
+            image.apply(stamp, body, length > Bytes.HUGE);
             log.append(RecordType.STAGED_CHANGE, shard, stamp, body);
         }
 
@@ -342,20 +349,20 @@ public final class LogStore implements Store, Closeable {
         @Override
         public Copy commit(byte[] meta) {
             checkPresent();
-            CopyState state = new CopyState(image, meta.clone());
-            contents.staged.remove(shard);
-            contents.copies.put(shard, state);
+            CopyState state = contents.commitStaged(shard, image, meta.clone());
             log.append(RecordType.COMMIT, shard, 0, Slice.of(meta));
             return adopt(shard, state);
         }
 
         @Override
         public void abort() {
-            contents.staged.remove(shard, image);
+            if (contents.staged(shard) == image) {
+                contents.setStaged(shard, null);
+            }
         }
 
         private void checkPresent() {
-            if (contents.staged.get(shard) != image) {
+            if (contents.staged(shard) != image) {
                 throw new IllegalStateException("this staged copy of shard " + shard + " has ended");
             }
         }

@@ -37,10 +37,11 @@ final class Lookahead {
             buckets[i] = tables[i].bucket(hashes[i]);
         }
         for (int i = 0; i < size; i++) {
-            sum += buckets[i].firstSlot(hashes[i]);
+            sum += buckets[i].touch(hashes[i]);
         }
         for (int i = 0; i < size; i++) {
-            sum += buckets[i].touch(hashes[i]);
+            int slot = buckets[i].first(hashes[i]);
+            sum += slot < 0 ? 0 : tables[i].cells.touch(buckets[i].address(slot));
         }
         Arrays.fill(tables, 0, size, null);
         sink = sum;

@@ -27,7 +27,7 @@ final class Recovery {
     private static final int PARALLEL_BYTES = 1 << 20;
 
     final FolderOwner identity;
-    final Contents contents = new Contents();
+    final Contents contents = new Contents(new Pages());
 
     /** The files that have frames, oldest first. */
     final List<Segment> segments = new ArrayList<>();
@@ -40,7 +40,7 @@ final class Recovery {
     Store.@Nullable Damage damage;
 
     private final Disk disk;
-    private final List<Replay> replays = Replay.lanes();
+    private final List<Replay> replays = Replay.lanes(contents.pages);
     private final List<Segment> frameless = new ArrayList<>();
 
     /** Empty while nothing has shown the folder to be newer than format 1. */

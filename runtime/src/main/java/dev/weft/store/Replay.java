@@ -24,7 +24,7 @@ final class Replay {
     private static final int LANES = 4;
 
     private final int lane;
-    private final Contents contents = new Contents();
+    private final Contents contents;
 
     /** Shards that take no changes: frozen, or with no copy so far. */
     private final TreeSet<Integer> behind = new TreeSet<>();
@@ -37,19 +37,21 @@ final class Replay {
     /** One frame's records, the position of the first, and whether any are missing before them. */
     record Batch(Slice records, long start, boolean afterGap) {}
 
-    private Replay(int lane) {
+    private Replay(int lane, Pages pages) {
+        this.contents = new Contents(pages);
         this.lane = lane;
     }
 
-    static List<Replay> lanes() {
-        return IntStream.range(0, LANES).mapToObj(Replay::new).toList();
+    static List<Replay> lanes(Pages pages) {
+        return IntStream.range(0, LANES)
+                .mapToObj(lane -> new Replay(lane, pages))
+                .toList();
     }
 
     void apply(Batch batch) {
         if (batch.afterGap) {
-            contents.copies.keySet().forEach(this::freeze);
-            snapshots.clear();
-            contents.staged.clear();
+            contents.copies().keySet().forEach(this::freeze);
+            dropUnfinished();
         }
         Slice frame = batch.records;
         for (In in = frame.in(); in.remaining() > 0; ) {
@@ -66,7 +68,7 @@ final class Replay {
             } catch (IllegalArgumentException | IllegalStateException e) {
                 LOG.error("The log's record at {} does not fit shard {}", position, shard, e);
                 freeze(shard);
-                contents.staged.remove(shard);
+                contents.setStaged(shard, null);
             }
         }
     }
@@ -76,31 +78,28 @@ final class Replay {
         TreeSet<Integer> behind = new TreeSet<>();
         for (Replay replay : lanes) {
             behind.addAll(replay.behind);
-            contents.copies.putAll(replay.contents.copies);
-            if (replay.contents.metaBase < contents.metaBase) {
-                contents.meta = replay.contents.meta;
-                contents.metaBase = replay.contents.metaBase;
+            replay.dropUnfinished();
+            replay.contents.copies().forEach(contents::setCopy);
+            if (replay.contents.metaBase() < contents.metaBase()) {
+                contents.setMeta(replay.contents.meta(), replay.contents.metaBase());
             }
         }
         return new Store.Damage(
-                behind.stream().filter(contents.copies::containsKey).toList(),
+                behind.stream().filter(contents.copies()::containsKey).toList(),
                 behind.stream()
-                        .filter(shard -> !contents.copies.containsKey(shard))
+                        .filter(shard -> !contents.copies().containsKey(shard))
                         .toList());
     }
 
     private void apply(RecordType type, int shard, long stamp, Slice body, long position) {
         CopyState copy = following.get(shard);
         switch (type) {
-            case NODE_META -> {
-                contents.meta = body.toBytes();
-                contents.metaBase = position;
-            }
-            case CREATE -> replace(shard, new CopyState(position));
+            case NODE_META -> contents.setMeta(body.toBytes(), position);
+            case CREATE -> replace(shard, new CopyState(contents.pages, position));
             case DROP -> {
                 freeze(shard);
                 behind.remove(shard);
-                contents.copies.remove(shard);
+                contents.setCopy(shard, null);
             }
             case META -> {
                 if (copy != null) {
@@ -111,15 +110,16 @@ final class Replay {
             }
             case CHANGE -> {
                 if (copy != null) {
-                    copy.apply(stamp, body);
+                    copy.apply(stamp, body, false);
                 } else if (snapshots.containsKey(shard)) {
-                    snapshots.get(shard).apply(stamp, body);
+                    snapshots.get(shard).apply(stamp, body, false);
                 } else {
                     behind.add(shard);
                 }
             }
             case SNAPSHOT -> {
-                snapshots.put(shard, new Image(position));
+                dropSnapshot(shard);
+                snapshots.put(shard, new Image(contents.pages, position));
                 if (copy == null) {
                     behind.add(shard);
                 }
@@ -132,20 +132,20 @@ final class Replay {
             case SNAPSHOT_END -> {
                 Image snapshot = snapshots.remove(shard);
                 if (snapshot != null && copy != null) {
-                    copy.base = snapshot.base;
+                    contents.rebase(copy, snapshot.base);
                 } else if (snapshot != null) {
                     replace(shard, new CopyState(snapshot, body.toBytes()));
                 } else if (copy == null) {
                     behind.add(shard);
                 }
             }
-            case STAGE -> contents.staged.put(shard, new Image(position));
+            case STAGE -> contents.setStaged(shard, new Image(contents.pages, position));
             case STAGED_CHUNK, STAGED_CHANGE, COMMIT -> staged(type, shard, stamp, body);
         }
     }
 
     private void staged(RecordType type, int shard, long stamp, Slice body) {
-        Image image = contents.staged.get(shard);
+        Image image = contents.staged(shard);
         if (image == null) {
             if (type == RecordType.COMMIT) {
                 freeze(shard);
@@ -153,23 +153,39 @@ final class Replay {
         } else if (type == RecordType.STAGED_CHUNK) {
             image.install(body);
         } else if (type == RecordType.STAGED_CHANGE) {
-            image.apply(stamp, body);
+            image.apply(stamp, body, false);
         } else {
-            replace(shard, new CopyState(image, body.toBytes()));
-            contents.staged.remove(shard);
+            follow(shard, contents.commitStaged(shard, image, body.toBytes()));
         }
     }
 
     private void replace(int shard, CopyState copy) {
-        contents.copies.put(shard, copy);
+        contents.setCopy(shard, copy);
+        follow(shard, copy);
+    }
+
+    private void follow(int shard, CopyState copy) {
         following.put(shard, copy);
-        snapshots.remove(shard);
+        dropSnapshot(shard);
         behind.remove(shard);
     }
 
     private void freeze(int shard) {
         following.remove(shard);
-        snapshots.remove(shard);
+        dropSnapshot(shard);
         behind.add(shard);
+    }
+
+    private void dropSnapshot(int shard) {
+        Image snapshot = snapshots.remove(shard);
+        if (snapshot != null) {
+            snapshot.table.clear();
+        }
+    }
+
+    private void dropUnfinished() {
+        snapshots.values().forEach(snapshot -> snapshot.table.clear());
+        snapshots.clear();
+        contents.clearStaged();
     }
 }

@@ -41,8 +41,8 @@ final class Salvage {
     }
 
     private void writeContents() throws IOException {
-        frame.add(RecordType.NODE_META, 0, 0, Slice.of(found.contents.meta));
-        for (var entry : found.contents.copies.entrySet()) {
+        frame.add(RecordType.NODE_META, 0, 0, Slice.of(found.contents.meta()));
+        for (var entry : found.contents.copies().entrySet()) {
             int shard = entry.getKey();
             frame.add(RecordType.SNAPSHOT, shard, 0, Slice.of(Bytes.NONE));
             TableScan scan = entry.getValue().scan();

@@ -69,6 +69,9 @@ public interface Store {
     @Nullable
     Damage damage();
 
+    /** What it has taken outside the heap, for its small values. */
+    long offHeapBytes();
+
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
 
@@ -107,8 +110,11 @@ public interface Store {
         /** About how many bytes its keys and values take. */
         long bytes();
 
-        /** Writes the change that would set the value, or with null delete it. Changes nothing itself. */
-        void describe(Ref ref, byte @Nullable [] value, Out change);
+        /**
+         * Sets the value, or with null deletes it, and takes the stamp. The buffer then holds the change, for other copies
+         * to apply. The value may be kept, so it must never change.
+         */
+        void write(long stamp, Ref ref, byte @Nullable [] value, Change change);
 
         /** Says that this change is about to be applied. Only speed depends on it. */
         void expect(byte[] change, int offset, int length);
@@ -117,9 +123,9 @@ public interface Store {
         void expect(Ref ref);
 
         /**
-         * Applies a change that was described against the same value as this copy has, and takes the stamp. A change of
+         * Applies a change that was written against the same value as this copy has, and takes the stamp. A change of
          * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, and changes nothing.
-         * One of over {@link dev.weft.wire.Bytes#HUGE} bytes is kept until it is on disk, here and in {@link Staged}.
+         * One of over {@link dev.weft.wire.Bytes#HUGE} bytes is kept, here and in {@link Staged}, so it must never change.
          */
         void apply(long stamp, byte[] change, int offset, int length);
 

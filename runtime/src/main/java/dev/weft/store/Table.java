@@ -1,7 +1,8 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
-import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keys to values, by extendible hashing: the top bits of a key's hash pick a bucket, and a crowded bucket splits alone.
- * So there is no rehash of the whole, and the table can be read in hash order while it changes.
+ * So there is no rehash of the whole, and the table can be read in hash order while it changes. The buckets hold only
+ * numbers, and the entries are in {@link Cells}, so the collector has next to nothing to trace.
  */
 final class Table {
     /** One more than the largest unsigned hash. */
@@ -17,12 +19,21 @@ final class Table {
 
     private static final int MAX_DEPTH = 20;
 
+    final Cells cells;
+
+    private final Cursor cursor = new Cursor();
     private Bucket[] directory = {new Bucket(0)};
-    private byte[] draft = Bytes.NONE;
     private int depth;
     private int buckets = 1;
     private long size;
     private long bytes;
+
+    Table(Pages pages) {
+        cells = new Cells(pages, (key, from, to) -> {
+            int hash = hash(key);
+            bucket(hash).moved(hash, from, to);
+        });
+    }
 
     /** Part of the stored format. Mixed again because the refs of one shard share the top bits of their own hash. */
     static int hash(Slice key) {
@@ -50,59 +61,27 @@ final class Table {
         return directory[index(hash)];
     }
 
-    /** Valid until the next change. */
-    @Nullable
-    Slice get(int hash, Slice key) {
-        Bucket bucket = bucket(hash);
-        int slot = bucket.find(hash, key);
-        return slot < 0 ? null : bucket.value(slot);
+    /** The table's one cursor, moved to the key. It is good for reading, and then for one change. */
+    Cursor seek(int hash, Slice key) {
+        cursor.moveTo(hash, key);
+        return cursor;
     }
 
-    /** Room to make a value in, for a {@link #put} that keeps the array. Only a large one needs its own. */
-    Slice draft(int length) {
-        if (length > Bucket.MAX_INLINE) {
-            return Slice.of(new byte[length]);
-        }
-        draft = draft.length < length ? new byte[2 * length] : draft;
-        return new Slice(draft, 0, length);
-    }
-
-    /** With {@code keepArray}, the value is a whole array that the caller gives up. */
-    void put(int hash, Slice key, Slice value, boolean keepArray) {
-        Bucket bucket = bucket(hash);
-        int slot = bucket.find(hash, key);
-        if (slot < 0) {
-            size++;
-        }
-        bytes += value.length() + (slot < 0 ? key.length() : -bucket.value(slot).length());
-        bucket.put(slot, hash, key, value, keepArray);
-        if (bucket.crowded()) {
-            splitTo(hash, bucket.depth + 1);
-        }
-    }
-
-    /** As {@link Bucket#resize}. */
-    boolean resize(Bucket bucket, int slot, int length) {
-        int before = bucket.value(slot).length();
-        boolean fits = length == before || bucket.resize(slot, length);
-        bytes += fits ? length - before : 0;
-        return fits;
-    }
-
-    void remove(int hash, Slice key) {
-        Bucket bucket = bucket(hash);
-        int slot = bucket.find(hash, key);
-        if (slot >= 0) {
-            size--;
-            bytes -= key.length() + bucket.value(slot).length();
-            bucket.remove(slot);
-        }
+    Cursor seek(Ref ref) {
+        return seek(hash(ref.hash()), Slice.of(ref.bytes()));
     }
 
     List<Ref> refs(byte[] prefix) {
         List<Ref> refs = new ArrayList<>();
+        Out cell = new Out();
         for (int i = 0; i < directory.length; i += 1 << (depth - directory[i].depth)) {
-            directory[i].collect(prefix, refs);
+            for (long entry : directory[i].inHashOrder()) {
+                Slice key = key((int) entry, cell);
+                if (key.length() >= prefix.length
+                        && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix))) {
+                    refs.add(new Ref(key.toBytes()));
+                }
+            }
         }
         return refs;
     }
@@ -125,7 +104,158 @@ final class Table {
         }
     }
 
+    /** Empties the table. The collector would not give its pages back. */
+    void clear() {
+        cells.clear();
+        cursor.large = null;
+        directory = new Bucket[] {new Bucket(0)};
+        depth = 0;
+        buckets = 1;
+        size = 0;
+        bytes = 0;
+    }
+
+    /** A small entry is left in the buffer, with its value after the key. */
+    private Slice key(int address, Out cell) {
+        if (Cells.isLarge(address)) {
+            return cells.large(address).key();
+        }
+        cell.truncate(0);
+        cells.read(address, cell);
+        return Slice.read(new In(cell.array()));
+    }
+
     private int index(int hash) {
         return (int) (Integer.toUnsignedLong(hash) >>> (32 - depth));
+    }
+
+    /** One key's place, and a copy of its value if that is small. */
+    final class Cursor {
+        private final Out cell = new Out(0);
+        private final Out draft = new Out(0);
+        private int hash;
+        private int slot;
+
+        /** 0 if the key has no value. */
+        private int address;
+
+        private int keyLength;
+        private int valueOffset;
+        private int valueLength;
+        private @Nullable Rope large;
+
+        private void moveTo(int itsHash, Slice key) {
+            hash = itsHash;
+            keyLength = key.length();
+            large = null;
+            Bucket bucket = bucket(hash);
+            for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
+                address = bucket.address(slot);
+                Slice found = key(address, cell);
+                if (found.sameBytes(key)) {
+                    findValue(found.offset() + found.length());
+                    return;
+                }
+            }
+            address = 0;
+        }
+
+        private void findValue(int keyEnd) {
+            if (Cells.isLarge(address)) {
+                large = cells.large(address).value();
+                valueLength = large.length();
+            } else {
+                In in = new In(cell.array(), keyEnd, cell.size() - keyEnd);
+                valueLength = in.count();
+                valueOffset = in.position();
+            }
+        }
+
+        boolean found() {
+            return address != 0;
+        }
+
+        int length() {
+            return valueLength;
+        }
+
+        /** Null if the value is small. */
+        @Nullable
+        Rope large() {
+            return large;
+        }
+
+        /** The value, which must not be changed. It is good until the next seek. */
+        Slice value() {
+            return large == null ? new Slice(cell.array(), valueOffset, valueLength) : large.flat();
+        }
+
+        byte[] copyOfValue() {
+            return large == null ? value().toBytes() : large.head(valueLength);
+        }
+
+        /** Whether a value of that length would be small under this key. */
+        boolean isSmall(int length) {
+            return length <= Cells.MAX_SMALL - keyLength;
+        }
+
+        /** With {@code keep}, a large value is not copied, so it must never change. */
+        void put(Slice key, Slice value, boolean keep) {
+            if (isSmall(value.length())) {
+                draft(key, value.length()).raw(value.array(), value.offset(), value.length());
+                putDraft(value.length());
+            } else {
+                put(key, keep ? Rope.keeping(value) : Rope.copying(value));
+            }
+        }
+
+        void put(Slice key, Rope value) {
+            if (isSmall(value.length())) {
+                put(key, value.flat(), false);
+            } else {
+                Slice own = Cells.isLarge(address) ? cells.large(address).key() : Slice.of(key.toBytes());
+                placed(cells.write(address, new Cells.Large(own, value)), value.length());
+            }
+        }
+
+        /** A buffer to which to append a small value of that length, for {@link #putDraft}. */
+        Out draft(Slice key, int length) {
+            draft.truncate(0);
+            key.write(draft);
+            return draft.varint(length);
+        }
+
+        void putDraft(int length) {
+            placed(cells.write(address, draft), length);
+        }
+
+        void remove() {
+            if (found()) {
+                size--;
+                bytes -= keyLength + valueLength;
+                bucket(hash).remove(slot);
+                cells.free(address);
+            }
+            large = null;
+        }
+
+        private void placed(int newAddress, int length) {
+            Bucket bucket = bucket(hash);
+            large = null;
+            if (!found()) {
+                size++;
+                bytes += keyLength + length;
+                bucket.add(hash, newAddress);
+                if (bucket.crowded()) {
+                    splitTo(hash, bucket.depth + 1);
+                }
+                return;
+            }
+            bytes += length - valueLength;
+            if (newAddress != address) {
+                bucket.setAddress(slot, newAddress);
+                cells.free(address);
+            }
+        }
     }
 }

@@ -1,22 +1,31 @@
 package dev.weft.store;
 
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a changing table in hash order, for an {@link Image}.
  *
  * <p>A <em>section</em> is the entries of a range of hashes, as they were at one moment. It goes out in one chunk, or
- * in several if it has large values, which the table lends unchanging. A chunk is the source's stamp, the section's
+ * in several if it has large values, whose pieces never change. A chunk is the source's stamp, the section's
  * range, bucket depth and length, the offset in it, and the bytes from there.
  */
 final class TableScan implements Store.Scan {
+    private static final int TOUCHED_AHEAD = 32;
+
     private final Table table;
     private final LongSupplier stamp;
 
     /** What is left of the present section. */
     private final ArrayDeque<Slice> parts = new ArrayDeque<>();
+
+    private final Out buffer = new Out();
+
+    @SuppressWarnings("unused") // keeps the compiler from dropping the reads
+    private int sink;
 
     private long from;
     private long to;
@@ -63,33 +72,57 @@ final class TableScan implements Store.Scan {
         to = (from | ((Table.HASHES >> depth) - 1)) + 1;
         length = 0;
         sent = 0;
-        Out inline = new Out(Math.min(maxBytes, bucket.bytes()));
-        long previous = -1;
-        for (long entry : bucket.inHashOrder()) {
-            long hash = entry >>> 31;
-            int slot = (int) entry & Integer.MAX_VALUE;
-            if (hash < from) {
-                continue;
+        long[] entries = bucket.inHashOrder();
+        int next = 0;
+        while (next < entries.length && entries[next] >>> 32 < from) {
+            next++;
+        }
+        Out small = buffer;
+        small.truncate(0);
+        for (int first = next; next < entries.length; next++) {
+            if ((next - first) % TOUCHED_AHEAD == 0) {
+                touch(entries, next);
             }
-            Slice key = bucket.key(slot);
-            Slice value = bucket.value(slot);
-            long after = (long) length + inline.size() + key.length() + value.length() + 8;
-            if (after > maxBytes && previous >= 0 && hash != previous) {
+            int before = small.size();
+            Rope large = take((int) entries[next], small);
+            long hash = entries[next] >>> 32;
+            long after = (long) length + small.size() + (large == null ? 0 : large.length());
+            if (after > maxBytes && next > first && hash != entries[next - 1] >>> 32) {
+                small.truncate(before);
                 to = hash;
                 break;
             }
-            previous = hash;
-            key.write(inline);
-            byte[] large = bucket.lend(slot);
-            if (large == null) {
-                value.write(inline);
-            } else {
-                add(Slice.of(inline.varint(large.length)));
-                add(Slice.of(large));
-                inline = new Out();
+            if (large != null) {
+                add(Slice.of(small));
+                large.pieces().forEach(this::add);
+                small = new Out();
             }
         }
-        add(Slice.of(inline));
+        add(Slice.of(small));
+    }
+
+    /** Lets the cache misses of the next entries overlap. */
+    private void touch(long[] entries, int next) {
+        for (int i = next; i < Math.min(entries.length, next + TOUCHED_AHEAD); i++) {
+            sink += table.cells.touch((int) entries[i]);
+        }
+    }
+
+    /** Appends the entry, but for a large value, which it returns. */
+    private @Nullable Rope take(int address, Out section) {
+        if (Cells.isLarge(address)) {
+            Cells.Large large = table.cells.large(address);
+            large.key().write(section);
+            section.varint(large.value().length());
+            return large.value();
+        }
+        int start = section.size();
+        table.cells.read(address, section);
+        In cell = new In(section.array(), start, section.size() - start);
+        cell.skip(cell.count());
+        cell.skip(cell.count());
+        section.truncate(cell.position());
+        return null;
     }
 
     private void add(Slice part) {

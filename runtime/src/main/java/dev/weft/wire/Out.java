@@ -17,6 +17,14 @@ public final class Out {
         bytes = new byte[capacity];
     }
 
+    /** A full buffer of these very bytes, which are not copied. */
+    public static Out holding(byte[] bytes) {
+        Out out = new Out(0);
+        out.bytes = bytes;
+        out.size = bytes.length;
+        return out;
+    }
+
     public Out u8(int value) {
         reserve(1);
         bytes[size++] = (byte) value;

@@ -103,17 +103,21 @@ class RecoveryTest {
         Random random = new Random(0);
         Rig rig = new Rig(new MemoryDisk());
         Store.Copy copy = rig.store.create(0);
+        Store.Copy backup = rig.store.create(1);
         for (int key = 0; key < 2; key++) {
             Ref ref = ref(key);
-            put(copy, ref, bytes(random, 100));
+            byte[] first = put(copy, ref, bytes(random, 100));
+            backup.apply(copy.stamp(), first, 0, first.length);
             byte[] value = Arrays.copyOf(copy.read(ref), 4 * Bytes.HUGE);
-            Out change = new Out();
-            assertThat(Allocation.of(() -> copy.describe(ref, value, change)))
-                    .as("the change")
-                    .isLessThan(value.length + Bytes.HUGE);
-            assertThat(Allocation.of(() -> copy.apply(copy.stamp() + 1, change.array(), 0, change.size())))
-                    .as("the table's value")
-                    .isLessThan(value.length + Bytes.HUGE);
+            Change change = new Change();
+            assertThat(Allocation.of(() -> copy.write(copy.stamp() + 1, ref, value, change)))
+                    .as("the primary")
+                    .isLessThan(Bytes.HUGE / 4);
+            byte[] sent = bytes(change);
+            assertThat(Allocation.of(() -> backup.apply(copy.stamp(), sent, 0, sent.length)))
+                    .as("a backup")
+                    .isLessThan(Bytes.HUGE / 4);
+            assertThat(Rig.describe(backup)).isEqualTo(Rig.describe(copy));
         }
         put(copy, ref(2), bytes(random, 100));
         rig.settle();

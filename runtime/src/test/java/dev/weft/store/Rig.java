@@ -2,7 +2,6 @@ package dev.weft.store;
 
 import dev.weft.loop.ThreadlessLoop;
 import dev.weft.model.Ref;
-import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -36,10 +35,13 @@ final class Rig implements ThreadlessLoop {
 
     /** Returns the change. */
     static byte[] put(Store.Copy copy, Ref ref, byte[] value) {
-        Out change = new Out();
-        copy.describe(ref, value, change);
-        copy.apply(copy.stamp() + 1, change.array(), 0, change.size());
-        return change.toBytes();
+        Change change = new Change();
+        copy.write(copy.stamp() + 1, ref, value == null ? null : value.clone(), change);
+        return bytes(change);
+    }
+
+    static byte[] bytes(Change change) {
+        return change.head().raw(change.rest(), 0, change.rest().length).toBytes();
     }
 
     static byte[] bytes(Random random, int length) {

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Allocation;
 import dev.weft.wire.Out;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,7 @@ class TableTest {
     private final Random random = new Random(1);
     private final Store store = new Rig(new MemoryDisk()).store;
     private final Store.Copy copy = store.create(0);
+    private final Store.Copy backup = store.create(2);
 
     TableTest() throws IOException {}
 
@@ -50,7 +54,8 @@ class TableTest {
         for (int i = 0; i < 200_000; i++) {
             Ref ref = ref(random.nextInt(5000));
             assertThat(Arrays.equals(copy.read(ref), model.get(ref))).isTrue();
-            put(copy, ref, model.compute(ref, (_, old) -> mutate(random, old)));
+            assertThat(Arrays.equals(backup.read(ref), model.get(ref))).isTrue();
+            putInBoth(ref, model.compute(ref, (_, old) -> mutate(random, old)));
         }
         assertThat(new HashSet<>(copy.refs(Ref.prefix("T")))).isEqualTo(model.keySet());
         assertThat(copy.refs(Ref.prefix("U"))).isEmpty();
@@ -59,14 +64,70 @@ class TableTest {
         assertThat(copy.bytes()).isZero();
     }
 
+    private byte[] putInBoth(Ref ref, byte[] value) {
+        byte[] change = put(copy, ref, value);
+        backup.apply(copy.stamp(), change, 0, change.length);
+        return change;
+    }
+
+    @Test
+    void keysWithOneHashAndKeysOfAnyLengthStayApart() {
+        Map<Integer, Ref> byHash = new HashMap<>();
+        List<Ref> refs = new ArrayList<>(List.of(Ref.of("T", "x".repeat(4096)), Ref.of("T", "x".repeat(4000))));
+        for (int key = 0; refs.size() < 10; key++) {
+            Ref twin = byHash.put(Table.hash(ref(key).hash()), ref(key));
+            if (twin != null) {
+                refs.addAll(List.of(twin, ref(key)));
+            }
+        }
+        Map<Ref, byte[]> model = new HashMap<>();
+        for (int i = 0; i < 5000; i++) {
+            Ref changed = refs.get(random.nextInt(refs.size()));
+            putInBoth(changed, model.compute(changed, (_, old) -> mutate(random, old)));
+            assertThat(refs).allMatch(ref -> Arrays.equals(backup.read(ref), model.get(ref)));
+        }
+    }
+
+    @Test
+    void memoryFollowsTheLiveDataAsValuesGrowAndCopiesGo() {
+        for (int length = 20; length <= 200; length += 20) {
+            for (int key = 0; key < 20_000; key++) {
+                put(copy, ref(key), new byte[length]);
+            }
+        }
+        long taken = store.offHeapBytes();
+        assertThat(taken).isBetween(copy.bytes(), copy.bytes() * 5 / 4);
+        store.drop(0);
+        for (int key = 0; key < 20_000; key++) {
+            put(backup, ref(key), new byte[200]);
+        }
+        assertThat(store.offHeapBytes()).isEqualTo(taken);
+    }
+
+    @Test
+    void aLargeValueTakesAnyEditsAtTheCostOfTheEdits() {
+        byte[] value = bytes(random, 1 << 20);
+        Table table = new Table(new Pages());
+        Change.apply(table, Slice.of(put(copy, ref(0), value)), false);
+        for (int i = 0; value.length > 0; i++) {
+            int at = random.nextInt(value.length);
+            int removed = i > 300 ? value.length - at : random.nextInt(Math.min(value.length - at, 1 << (i % 15)) + 1);
+            value = splice(value, at, removed, bytes(random, i > 300 ? 0 : random.nextInt(1 << (i % 15))));
+            byte[] change = put(copy, ref(0), value);
+            long allocated = Allocation.of(() -> Change.apply(table, Slice.of(change), false));
+            assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
+            assertThat(Arrays.equals(table.seek(ref(0)).copyOfValue(), value)).isTrue();
+        }
+    }
+
     @Test
     void smallEditsGiveSmallChanges() {
         byte[] small = bytes(random, 200);
-        put(copy, ref(0), small);
+        putInBoth(ref(0), small);
         assertChangeUnder(40, splice(splice(small, 10, 1, bytes(random, 1)), 100, 8, bytes(random, 8)));
 
         byte[] large = bytes(random, 10 << 20);
-        put(copy, ref(0), large);
+        putInBoth(ref(0), large);
         large[5_000_000]++;
         assertChangeUnder(50, large);
         large[3]++;
@@ -82,13 +143,13 @@ class TableTest {
         for (long i = 0; i <= 100_000; i++) {
             numbers.i64(i);
         }
-        put(copy, ref(0), Arrays.copyOfRange(numbers.array(), 0, 800_000));
+        putInBoth(ref(0), Arrays.copyOfRange(numbers.array(), 0, 800_000));
         assertChangeUnder(100, Arrays.copyOfRange(numbers.array(), 8, 800_008));
     }
 
     private void assertChangeUnder(int limit, byte[] value) {
-        assertThat(put(copy, ref(0), value).length).isLessThan(limit);
-        assertThat(Arrays.equals(copy.read(ref(0)), value)).isTrue();
+        assertThat(putInBoth(ref(0), value).length).isLessThan(limit);
+        assertThat(Arrays.equals(backup.read(ref(0)), value)).isTrue();
     }
 
     @Test

@@ -21,19 +21,45 @@ up to 256 MB that do not delay small ones, and a cost of tens of nanoseconds a m
   after the first unanswered probe, and a dial repeats its SYN every 250 ms at first, so TCP's back-off adds little to a
   partition.
 
-## Among hundreds of members
+## Watching costs the same at any size
 
-There a link carries a message every few seconds, so each acknowledgement and probe was a packet of its own, and nearly every
-pair has a call outstanding. `peak` on 400 nodes cost 155 to 200 packets a plan. Above 32 members:
+Among hundreds of members a link carries a message every few seconds, and nearly every pair has a call outstanding. So each
+acknowledgement and probe was a packet of its own.
 
-| rule | why |
+| design | result |
 | --- | --- |
-| A message whose loss someone else would notice is not watched. Its acknowledgement rides on a later frame, or a sweep asks for it every 10 s | a call's answer already shows that it arrived |
-| An unanswered call is first probed after 1.5 s | at 2 s, an outage of 2.1 s could fail a thread |
-| A routine probe is no sign of trouble | as one, it added a message to every call |
-| A node that joins a serving cluster connects to the others, four at a time | a machine that came back among 100 spent 20 s on 1,500 handshakes while it took over shards, and 229 threads failed |
+| every link probes after 250 ms without an acknowledgement, or 750 ms without an answer | `peak` on 400 nodes cost 155 to 200 packets a plan |
+| above 32 members, calls go unwatched and are probed after 1.5 s | 59 to 117 packets a plan. A node still probed about 250 peers a second, for 500 real messages, and small clusters tested other rules |
+| ask TCP whether the bytes arrived, and share 16 probes a second among the rest | kept, for every size |
 
-With the first three, a trial on 400 nodes cost 59 to 80 packets a plan.
+The kernel has already paid for an acknowledgement, and `TCP_INFO` reads it without a packet or a wake-up at the peer. That
+proves the link, and the lease proves the process. The routine probes remain for what neither covers: a proxy between the
+hosts, and freeing bytes that no later frame acknowledges.
+
+`TCP_USER_TIMEOUT` would need no polling, but it closes a slow connection, which went wrong before (below). Netty's own copy of
+`tcp_info` lacks the count of unsent bytes, without which a packet that a local firewall refuses looks delivered.
+
+A machine that came back among 100 once spent 20 s on 1,500 handshakes while it took over shards, and 229 threads failed. A new
+cluster's first calls failed the same way. So every member connects ahead, starting with the node that joined just before it.
+The simulation does not, since 4,000 nodes would need 8 million connections.
+
+## Netty's sockets without its channels
+
+With hundreds of nodes, each message wakes a process whose caches are cold, in code from the quick compiler, which inlines
+little. A profile of 50 such nodes had 20% in the kernel, and as much again in Netty's allocator, pipeline, outbound buffer
+and task queue. Those serve buffers that pass between handlers and threads. One thread that copies each frame at once needs
+none of them, so `dev.weft.net` uses only Netty's epoll, sockets and TLS engine. The loop then needed no virtual thread of its own
+either, and saves a freeze and a thaw in each batch.
+
+`peak` at 120 plans a second on 16 nodes with the quick compiler, four clusters side by side on a shared machine, one run:
+
+| carrier's CPU for each wake-up | channels | sockets |
+| --- | --- | --- |
+| plain | 101 µs | 73 µs |
+| TLS | 132 µs | 92 µs |
+
+The two changes were not measured apart. Encrypting records ourselves, with keys exported from TLS, would save a few more
+native calls, and was rejected: the library should own the record layer.
 
 ## What went wrong
 

@@ -10,8 +10,6 @@ import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -61,8 +59,6 @@ public final class Surveyor implements AutoCloseable {
     /** Does early, on any thread, some of what a process's first survey would wait for. */
     public static void loadNetwork() {
         CarrierLoop.start(bug -> {}).close();
-        ByteBufAllocator.DEFAULT.buffer().release();
-        new EpollSocketChannel().unsafe().closeForcibly();
     }
 
     /** As {@link #loadNetwork}, and can run beside it. */

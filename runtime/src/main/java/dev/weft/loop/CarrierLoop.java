@@ -1,10 +1,5 @@
 package dev.weft.loop;
 
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,11 +20,12 @@ import org.slf4j.LoggerFactory;
  *   <li>poll the sockets, sleeping there if there is nothing to do;
  *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
  *       while threads are ready and the batch is young;
- *   <li>run Netty's tasks, which write each connection once;
+ *   <li>write each connection once;
  *   <li>wake the threads of other schedulers.
  * </ol>
  *
- * All but the ready threads run on one virtual thread. So Netty sees a single owner whichever carrier leads.
+ * All but the ready threads is the loop's <b>turn</b>, which the leading carrier takes between them. The lead changes
+ * only while a thread runs, so turns never overlap.
  */
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
@@ -42,21 +38,30 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final Duration CLOSE_LIMIT = Duration.ofSeconds(5);
 
-    // What Netty's ManualIoEventLoop.run takes for "do not wait" and "run no tasks".
-    private static final long NO_WAIT = -1;
-    private static final long NO_TASKS = -1;
+    /** In place of a time to sleep: the batch goes on. */
+    private static final long BATCH_GOES_ON = -1;
+
+    /** Something that is written once a batch is over. */
+    public interface Output {
+        /** Takes what is to be written, under the lock. */
+        void collect();
+
+        /** Follows in the same turn, without the lock. */
+        void write();
+    }
 
     private final Consumer<Throwable> onBug;
     private final LoopLock lock = new LoopLock();
-    private final Scheduler scheduler = new Scheduler(this::wake, lock, this::fail);
-    private final Thread thread = scheduler.newLoopThread(this::live);
-    private final ManualIoEventLoop sockets;
+    private final Scheduler scheduler = new Scheduler(this::takeTurn, this::wake, lock, this::fail);
+    private final Poller poller = new Poller(this::isIdle);
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> outsiders = new ConcurrentLinkedQueue<>();
     private final @Nullable JdkWorkers jdkWorkers = JdkWorkers.ifWanted();
     private final Pacer pacer = new Pacer(scheduler::noteCoreWait);
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
+    private final ArrayDeque<Output> outputs = new ArrayDeque<>();
+    private final ArrayDeque<Output> collected = new ArrayDeque<>();
     private final AtomicBoolean failed = new AtomicBoolean();
     private final CountDownLatch ended = new CountDownLatch(1);
 
@@ -68,23 +73,16 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** Until when the holder of a contended lock is expected. It only steers. */
     private long alertUntil = System.nanoTime();
 
-    /** When the sleep ends by itself. Guarded by the lock. */
-    private long sleepDeadline;
+    /** No timer is due before this. Written under the lock. */
+    private volatile long timersDueNanos = System.nanoTime();
+
+    private long batchStartNanos = System.nanoTime();
+
+    /** The batch began after {@link #close}, so it has all that was asked for before. */
+    private boolean lastBatch;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
-        this.sockets = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
-            // Netty asks again after it has armed its wake-up, so work that arrives in between is seen.
-            @Override
-            protected boolean canBlock() {
-                return maySleep
-                        && posted.isEmpty()
-                        && outsiders.isEmpty()
-                        && !scheduler.hasReady()
-                        && !closing
-                        && !failed.get();
-            }
-        };
     }
 
     /**
@@ -95,15 +93,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
      */
     public static CarrierLoop start(Consumer<Throwable> onBug) {
         VirtualThreads.requireSupport();
-        if (!Epoll.isAvailable()) {
-            throw new IllegalStateException(
-                    "Weft needs Linux on x86-64, and a java.io.tmpdir from which it may load Netty's epoll library",
-                    Epoll.unavailabilityCause());
-        }
         CarrierLoop loop = new CarrierLoop(onBug);
-        loop.thread.setName("weft-loop");
         loop.scheduler.start();
-        loop.thread.start();
         return loop;
     }
 
@@ -126,7 +117,8 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
         long now = nanoTime();
-        if (maySleep && delayNanos < sleepDeadline - now) {
+        if (delayNanos < timersDueNanos - now) {
+            timersDueNanos = now + Math.max(0, delayNanos);
             wake();
         }
         return timers.add(now, delayNanos, task);
@@ -179,17 +171,21 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         scheduler.hurry(hurried);
     }
 
-    /** Where channels register. Its tasks run at the end of each batch, without the lock. */
-    public IoEventLoop sockets() {
-        return sockets;
+    /** Where sockets register. */
+    public Poller poller() {
+        return poller;
+    }
+
+    /** Has the output written once, when the batch is over. The caller holds the lock. */
+    public void afterBatch(Output output) {
+        outputs.add(output);
+        wake();
     }
 
     /** Runs protocol code from a socket's callback: under the lock, and as a bug if it throws. */
     public void runProtocol(Runnable code) {
         try (var _ = lock()) {
-            if (!sockets.isShuttingDown()) {
-                guard(code);
-            }
+            guard(code);
         }
     }
 
@@ -201,7 +197,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     public void close() {
         closing = true;
         wake();
-        if (!holdsLock() && Thread.currentThread() != thread) {
+        if (!holdsLock() && !poller.isOwner()) {
             try {
                 if (!ended.await(CLOSE_LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
                     LOG.warn("The loop did not stop within {} s", CLOSE_LIMIT.toSeconds());
@@ -219,7 +215,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private void wake() {
         if (maySleep) {
             maySleep = false;
-            sockets.wakeup();
+            poller.wake();
         }
     }
 
@@ -245,13 +241,38 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         }
     }
 
-    private void live() {
+    private boolean isIdle() {
+        return maySleep
+                && posted.isEmpty()
+                && outsiders.isEmpty()
+                && !scheduler.hasReady()
+                && !closing
+                && !failed.get();
+    }
+
+    /** Ends a round of the batch, or the whole batch, and begins the next. */
+    private void takeTurn() {
+        poller.own();
         try {
-            FastThreadLocalThread.runWithFastThreadLocal(this::runBatches);
+            long sleepNanos = endRound();
+            if (sleepNanos == BATCH_GOES_ON) {
+                return;
+            }
+            endBatch();
+            if (!lastBatch && !failed.get()) {
+                beginBatch(sleepNanos);
+                return;
+            }
         } catch (Throwable e) {
             fail(e);
+        }
+        stop();
+    }
+
+    private void stop() {
+        try {
+            poller.close();
         } finally {
-            closeSockets();
             scheduler.stop();
             ended.countDown();
             runOutsiders();
@@ -267,20 +288,47 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         }
     }
 
-    private void runBatches() {
-        boolean last = false;
-        while (!last && !failed.get()) {
-            last = closing;
-            long start = nanoTime();
-            long sleepNanos = runBatch(start);
-            sockets.runNonBlockingTasks(0);
-            runOutsiders();
-            if (jdkWorkers != null) {
-                jdkWorkers.fit(start, scheduler.leaderOs());
+    /** Returns how long the loop may sleep, or {@link #BATCH_GOES_ON}. */
+    private long endRound() {
+        try (var _ = lock()) {
+            for (Runnable task = batchEnd.poll(); task != null; task = batchEnd.poll()) {
+                guard(task);
             }
-            sleepNanos = pace(start, sleepNanos);
-            sockets.run(sleepNanos == 0 || last ? NO_WAIT : sleepNanos, NO_TASKS);
-            maySleep = false;
+            long now = nanoTime();
+            if (!scheduler.isBatchOver(now) && !failed.get() && (scheduler.hasReady() || !posted.isEmpty())) {
+                runDue(now);
+                return BATCH_GOES_ON;
+            }
+            for (Output output = outputs.poll(); output != null && !failed.get(); output = outputs.poll()) {
+                output.collect();
+                collected.add(output);
+            }
+            return prepareSleep(now);
+        }
+    }
+
+    private void endBatch() {
+        for (Output output = collected.poll(); output != null; output = collected.poll()) {
+            output.write();
+        }
+        runOutsiders();
+        if (jdkWorkers != null) {
+            jdkWorkers.fit(batchStartNanos, scheduler.leaderOs());
+        }
+    }
+
+    private void beginBatch(long sleepNanos) {
+        poller.poll(pace(batchStartNanos, sleepNanos));
+        maySleep = false;
+        lastBatch = closing;
+        long now = nanoTime();
+        batchStartNanos = now;
+        scheduler.beginBatch(now + BATCH_NANOS);
+        scheduler.backlog.batchBegins(now);
+        if (now - timersDueNanos >= 0 || !posted.isEmpty()) {
+            try (var _ = lock()) {
+                runDue(now);
+            }
         }
     }
 
@@ -301,57 +349,24 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         if (left <= 0) {
             return sleepNanos;
         }
-        VirtualThreads.pin();
         LockSupport.parkNanos(left);
-        VirtualThreads.unpin();
         return Math.max(0, sleepNanos - left);
     }
 
-    /** Returns how long the loop may sleep. */
-    private long runBatch(long start) {
-        long now = start;
-        scheduler.beginBatch(now + BATCH_NANOS);
-        scheduler.backlog.batchBegins(now);
-        while (true) {
-            runDue(now);
-            if (scheduler.hasReady()) {
-                Thread.yield();
-            }
-            try (var _ = lock()) {
-                while (!batchEnd.isEmpty()) {
-                    guard(batchEnd.remove());
-                }
-                now = nanoTime();
-                if (scheduler.isBatchOver(now) || failed.get() || (!scheduler.hasReady() && posted.isEmpty())) {
-                    return prepareSleep(now);
-                }
-            }
-        }
-    }
-
     private void runDue(long now) {
-        try (var _ = lock()) {
+        if (now - timersDueNanos >= 0) {
             guard(() -> timers.runDue(now));
-            for (int i = 0; i < POSTED_PER_ROUND && !posted.isEmpty(); i++) {
-                guard(posted.remove());
-            }
+        }
+        for (int i = 0; i < POSTED_PER_ROUND && !posted.isEmpty(); i++) {
+            guard(posted.remove());
         }
     }
 
     private long prepareSleep(long now) {
         scheduler.backlog.batchEnds();
+        long untilTimer = Math.min(LONGEST_SLEEP_NANOS, timers.nanosUntilNext(now));
+        timersDueNanos = now + untilTimer;
         maySleep = true;
-        long limit = scheduler.hasRefused() ? Scheduler.RETRY_NANOS : LONGEST_SLEEP_NANOS;
-        long sleepNanos = Math.min(limit, timers.nanosUntilNext(now));
-        sleepDeadline = now + sleepNanos;
-        return sleepNanos;
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // the loop below waits for it
-    private void closeSockets() {
-        sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        while (!sockets.isTerminated()) {
-            sockets.runNow();
-        }
+        return scheduler.hasRefused() ? Math.min(Scheduler.RETRY_NANOS, untilTimer) : untilTimer;
     }
 }

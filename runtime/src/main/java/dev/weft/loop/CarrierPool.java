@@ -3,12 +3,10 @@ package dev.weft.loop;
 import dev.weft.loop.Carrier.Role;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The carriers and their roles: exactly one leader, at most one helper for each core, and any that are stuck or idle.
@@ -30,7 +28,6 @@ final class CarrierPool {
     private final Consumer<Carrier> work;
     private final Consumer<Throwable> onBug;
     private final ArrayDeque<Carrier> idle = new ArrayDeque<>();
-    private volatile @Nullable Carrier leader;
     private volatile int helpers;
     private volatile int stuck;
     private volatile int stuckLimit = USUAL_STUCK_LIMIT;
@@ -54,10 +51,6 @@ final class CarrierPool {
 
     boolean isStopped() {
         return stopped;
-    }
-
-    void unparkLeader() {
-        LockSupport.unpark(Objects.requireNonNull(leader).thread);
     }
 
     /** Whether one more carrier may get stuck. */
@@ -127,9 +120,6 @@ final class CarrierPool {
         if (carrier == null) {
             carrier = new Carrier("weft-carrier-" + made++, this::live);
             carriers.add(carrier);
-        }
-        if (role == Role.LEADER) {
-            leader = carrier;
         }
         carrier.role = role;
         if (fresh) {

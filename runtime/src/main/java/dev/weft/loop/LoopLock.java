@@ -5,7 +5,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The loop lock. Its holder and its waiters keep their carriers. If waiters left them, as with a monitor, each would get
- * the lock only after a trip through the ready queue, and the loop's own thread would wait in line behind thousands.
+ * the lock only after a trip through the ready queue, and the loop's turn would wait in line behind thousands.
  */
 final class LoopLock implements Loop.Held {
     /** The lock is held for well under a microsecond at a time, unless its holder has lost its core. */

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pacer {
     private static final long WINDOW_NANOS = 100_000_000;
+
+    /** Asking the kernel costs as much as a hop, so a loop with little to do asks only this often. */
+    private static final long QUIET_SAMPLE_NANOS = 1_000_000_000;
+
     private static final long SHORTEST_GAP_NANOS = 100_000;
     private static final long LONGEST_GAP_NANOS = 2_000_000;
 
@@ -30,6 +34,8 @@ final class Pacer {
     private long windowStartNanos;
     private int batches;
     private int stretches;
+    private int unsampledStretches;
+    private long sampledNanos;
     private int idleWindows;
     private long gapNanos;
     private double coreWait;
@@ -47,7 +53,13 @@ final class Pacer {
             if (gapNanos >= SHORTEST_GAP_NANOS && stretches < batches * 3 / 2) {
                 idleWindows = IDLE_WINDOWS;
             }
-            double waiting = stretches == 0 ? 0 : sample(leader);
+            double waiting = 0;
+            unsampledStretches += stretches;
+            if (unsampledStretches >= BUSY_STRETCHES || (stretches > 0 && now - sampledNanos >= QUIET_SAMPLE_NANOS)) {
+                unsampledStretches = 0;
+                sampledNanos = now;
+                waiting = sample(leader);
+            }
             if (stretches >= BUSY_STRETCHES && idleWindows == 0) {
                 gapNanos += (Math.min(LONGEST_GAP_NANOS, (long) (waiting * GAP_PER_WAIT_NANOS)) - gapNanos) / 4;
             } else {

@@ -5,14 +5,13 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs virtual threads first in, first out.
  *
- * <p>The <b>leader</b> alternates between the loop's own thread, which serves sockets and timers, and the ready queue.
+ * <p>The <b>leader</b> alternates between the loop's turn, which serves sockets and timers, and the ready queue.
  * Usually it is the only carrier, so messages and saves leave in batches and the loop lock is never contended.
  *
  * <p>A thread that used up its slice goes to the pre-empted queue, which only <b>helpers</b> serve. So a thread that has
@@ -42,7 +41,7 @@ final class Scheduler {
     /** So that urgent threads cannot starve the rest. */
     private static final int MOST_URGENT_IN_A_ROW = 4;
 
-    /** Interrupted threads may compute on, and the next interrupt is not raised until the loop's thread has read it. */
+    /** Interrupted threads may compute on, and the next interrupt is not raised until the loop has read it. */
     private static final long INTERRUPTED_TURN_NANOS = 20_000_000;
 
     private static final int MOST_INTERRUPTED_IN_A_TURN = 64;
@@ -61,6 +60,7 @@ final class Scheduler {
     final CarrierPool pool;
 
     private final Watchdog watchdog;
+    private final Runnable loopTurn;
     private final Runnable wakeLoop;
     private final Queue<Task> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
@@ -75,9 +75,6 @@ final class Scheduler {
     /** Written only by carriers, for the reason in {@link CarrierPool}. */
     private final Map<Thread, Task> preemptedByThread = new ConcurrentHashMap<>();
 
-    /** The loop's thread, while it can run and is not running. */
-    private volatile @Nullable Runnable loopTurn;
-
     private volatile @Nullable OsThread leaderOs;
 
     /** The leader's own. */
@@ -85,7 +82,6 @@ final class Scheduler {
 
     private int stretches;
 
-    private volatile boolean leaderParked;
     private volatile long batchDeadline;
 
     /** Updated without care for races: it only steers. */
@@ -94,16 +90,12 @@ final class Scheduler {
     /** How many helpers may serve the ready queue. It only steers. */
     private int readyHelpers = 1;
 
-    /** {@code wakeLoop} ends the loop thread's wait for sockets, if it is in one. */
-    Scheduler(Runnable wakeLoop, LoopLock lock, Consumer<Throwable> onBug) {
+    /** {@code wakeLoop} ends the turn's wait for sockets, if it is in one. */
+    Scheduler(Runnable loopTurn, Runnable wakeLoop, LoopLock lock, Consumer<Throwable> onBug) {
+        this.loopTurn = loopTurn;
         this.wakeLoop = wakeLoop;
         this.pool = new CarrierPool(this::work, onBug);
         this.watchdog = new Watchdog(this, lock, onBug);
-    }
-
-    /** The thread that the leader alternates with. It yields to let the ready threads run. */
-    Thread newLoopThread(Runnable body) {
-        return VirtualThreads.create(this::submitLoopTurn, body);
     }
 
     void start() {
@@ -152,9 +144,6 @@ final class Scheduler {
 
     void wakeLeader() {
         wakeLoop.run();
-        if (leaderParked) {
-            pool.unparkLeader();
-        }
     }
 
     /** Whether the leader has a thread to run. */
@@ -175,7 +164,7 @@ final class Scheduler {
         return !preempted.isEmpty() || needsReadyHelpers(pool.helpers() + 1);
     }
 
-    /** The leader comes back to the loop's thread at the deadline, or when nothing is ready. */
+    /** The leader comes back to the loop's turn at the deadline, or when nothing is ready. */
     void beginBatch(long deadline) {
         batchDeadline = deadline;
         readmitRefused();
@@ -232,13 +221,6 @@ final class Scheduler {
         }
     }
 
-    private void submitLoopTurn(Runnable turn) {
-        loopTurn = turn;
-        if (leaderParked) {
-            pool.unparkLeader();
-        }
-    }
-
     private void work(Carrier carrier) {
         if (carrier.role == Carrier.Role.LEADER) {
             lead(carrier);
@@ -259,29 +241,32 @@ final class Scheduler {
 
     private void lead(Carrier carrier) {
         leaderOs = carrier.os;
-        while (!pool.isStopped()) {
-            Runnable turn = loopTurn;
-            long owedNanos = 0;
-            if (turn != null) {
-                loopTurn = null;
-                owedNanos = runTurn(turn);
-            } else if (!hasReady()) {
-                awaitWork();
-            }
-            if (!interrupted.isEmpty() && !runInterrupted(carrier)) {
-                return;
-            }
-            long now = System.nanoTime();
-            long owedUntil = now + owedNanos;
-            for (Task task = takeReady();
-                    task != null;
-                    task = now - owedUntil >= 0 && isBatchOver(now) ? null : takeReady()) {
-                if (!run(carrier, task, now)) {
-                    return;
-                }
-                now = account(now);
-            }
+        boolean leads = true;
+        while (leads && !pool.isStopped()) {
+            leads = leadRound(carrier);
         }
+    }
+
+    /** One turn of the loop, and the threads that follow it. False if the carrier lost its role meanwhile. */
+    private boolean leadRound(Carrier carrier) {
+        long owedNanos = runTurn();
+        if (!hasReady() || pool.isStopped()) {
+            return true;
+        }
+        if (!interrupted.isEmpty() && !runInterrupted(carrier)) {
+            return false;
+        }
+        long now = System.nanoTime();
+        long owedUntil = now + owedNanos;
+        for (Task task = takeReady();
+                task != null;
+                task = now - owedUntil >= 0 && isBatchOver(now) ? null : takeReady()) {
+            if (!run(carrier, task, now)) {
+                return false;
+            }
+            now = account(now);
+        }
+        return true;
     }
 
     /** False if the carrier lost its role meanwhile. */
@@ -303,25 +288,15 @@ final class Scheduler {
      * Returns how long the ready threads may then run, whatever is due. Cold or short of cores, the loop's turn takes up
      * the whole batch. One thread a turn would then be served, and the turns would stay dear for lack of anything to merge.
      */
-    private long runTurn(Runnable turn) {
+    private long runTurn() {
         if (!hasReady()) {
-            turn.run(); // it may sleep
+            loopTurn.run(); // it may sleep
             return 0;
         }
         long start = System.nanoTime();
-        turn.run();
+        loopTurn.run();
         long took = System.nanoTime() - start;
         return took < SLOW_TURN_NANOS ? 0 : Math.min(OWED_PER_TURN * took, MOST_OWED_NANOS);
-    }
-
-    /** Reached only while the loop's thread waits for a lock. */
-    private void awaitWork() {
-        leaderParked = true;
-        if (loopTurn == null && !hasReady()) {
-            LockSupport.parkNanos(RETRY_NANOS);
-        }
-        leaderParked = false;
-        readmitRefused();
     }
 
     private void help(Carrier carrier) {
@@ -350,7 +325,8 @@ final class Scheduler {
         if (task == null) {
             task = ready.poll();
         }
-        if (needsReadyHelpers(pool.helpers() + 1)) {
+        // Threads that arrive one by one are slow only because the caches are cold, as a helper's would be.
+        if (!backlog.isDrained() && needsReadyHelpers(pool.helpers() + 1)) {
             pool.recruitHelper();
         }
         stretches += task == null ? 0 : 1;

@@ -1,79 +1,79 @@
 package dev.weft.net;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.Promise;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.Loop;
+import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens one TCP connection. The kernel waits a second before it repeats a lost SYN, so fresh attempts notice a healed
- * network sooner. They overlap, since an answer may be slow rather than lost, and the first to end decides.
+ * network sooner. They overlap, since an answer may be slow rather than lost, and the first to end decides. Runs in the
+ * loop's turn.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // nobody waits for a losing attempt to close
-final class Dial {
-    private static final int[] RETRY_AT_MILLIS = {250, 500, 750, 1_250, 2_000};
-    private static final int LIMIT_MILLIS = 4_000;
+final class Dial implements TcpSocket.Listener {
+    /** From each attempt to the next, and from the last to giving up. */
+    private static final int[] GAP_MILLIS = {250, 250, 250, 500, 750, 2_000};
 
-    private final EventLoop loop;
+    private final CarrierLoop loop;
+    private final Outgoing outgoing;
+    private final Buffers buffers;
     private final InetSocketAddress remote;
-    private final BooleanSupplier unwanted;
-    private final Promise<Channel> outcome;
-    private final List<Future<?>> retries = new ArrayList<>();
-    private final List<ChannelFuture> attempts = new ArrayList<>();
+    private final NettyConnection connection;
+    private final List<TcpSocket> attempts = new ArrayList<>();
+    private Loop.@Nullable Timer retry;
+    private boolean over;
 
-    private Dial(EventLoop loop, InetSocketAddress remote, BooleanSupplier unwanted) {
+    Dial(CarrierLoop loop, Outgoing outgoing, Buffers buffers, InetSocketAddress remote, NettyConnection connection) {
         this.loop = loop;
+        this.outgoing = outgoing;
+        this.buffers = buffers;
         this.remote = remote;
-        this.unwanted = unwanted;
-        this.outcome = loop.newPromise();
+        this.connection = connection;
     }
 
-    /** Only on the loop's thread, where the result's listeners run too. It is cancelled if it is found unwanted. */
-    static Future<Channel> start(EventLoop loop, InetSocketAddress remote, BooleanSupplier unwanted) {
-        Dial dial = new Dial(loop, remote, unwanted);
-        for (int millis : RETRY_AT_MILLIS) {
-            dial.retries.add(loop.schedule(dial::attempt, millis, TimeUnit.MILLISECONDS));
-        }
-        dial.attempt();
-        return dial.outcome.addListener(_ -> dial.end());
-    }
-
-    private void attempt() {
-        if (unwanted.getAsBoolean()) {
-            outcome.cancel(false);
+    void attempt() {
+        if (over || connection.isClosed()) {
+            finish();
             return;
         }
-        ChannelFuture attempt = new Bootstrap()
-                .group(loop)
-                .channel(EpollSocketChannel.class)
-                .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, LIMIT_MILLIS)
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(remote);
-        attempts.add(attempt);
-        attempt.addListener(_ -> {
-            if (!attempt.isSuccess()) {
-                outcome.tryFailure(attempt.cause());
-            } else if (!outcome.trySuccess(attempt.channel())) {
-                attempt.channel().close();
+        try {
+            if (attempts.size() == GAP_MILLIS.length) {
+                throw new ConnectException("connection timed out: " + remote);
             }
-        });
+            long gapNanos = TimeUnit.MILLISECONDS.toNanos(GAP_MILLIS[attempts.size()]);
+            attempts.add(TcpSocket.connect(remote, loop.poller(), buffers, this));
+            loop.runProtocol(() -> retry = loop.schedule(gapNanos, () -> outgoing.later(this::attempt)));
+        } catch (IOException | RuntimeException e) {
+            ended(e);
+        }
     }
 
-    private void end() {
-        retries.forEach(retry -> retry.cancel(false));
-        attempts.stream()
-                .filter(attempt -> !attempt.isDone())
-                .forEach(attempt -> attempt.channel().close());
+    @Override
+    public void connected(TcpSocket socket) {
+        attempts.remove(socket);
+        finish();
+        connection.attach(socket, true);
+    }
+
+    @Override
+    public void ended(@Nullable Exception cause) {
+        finish();
+        // Netty makes a ConnectException of most errors, so only the number tells ECONNREFUSED.
+        boolean refused = cause instanceof ConnectException
+                && String.valueOf(cause.getMessage()).contains("(-111)");
+        connection.broke(refused ? Network.REFUSED : String.valueOf(cause));
+    }
+
+    private void finish() {
+        over = true;
+        attempts.forEach(TcpSocket::close);
+        if (retry != null) {
+            loop.runProtocol(retry::cancel);
+        }
     }
 }

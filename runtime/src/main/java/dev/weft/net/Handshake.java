@@ -1,14 +1,11 @@
 package dev.weft.net;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -38,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every part has a fixed size, so a stranger cannot make this end keep more than one read. A listener that refuses a
  * greeting still sends its own, so that the dialler can name the difference.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the channel
-final class Handshake extends ByteToMessageDecoder {
+final class Handshake {
     /** Of everything that members and controllers send each other. */
     static final int WIRE_VERSION = 3;
 
@@ -48,7 +44,7 @@ final class Handshake extends ByteToMessageDecoder {
     private static final int GREETING_BYTES = 24 + NONCE_BYTES;
     private static final int PROOF_BYTES = 32;
 
-    /** What all of a network's handshakes share. Used only on the loop's thread. */
+    /** What all of a network's handshakes share. Used only in the loop's turn. */
     static final class Keys {
         private final UUID cluster;
         private final SecureRandom random = new SecureRandom();
@@ -65,70 +61,83 @@ final class Handshake extends ByteToMessageDecoder {
         }
     }
 
+    /** The other end is not a process of this cluster and wire version. The message says what to do. */
+    static final class Refusal extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Refusal(String reason) {
+            super(reason);
+        }
+    }
+
     private final Keys keys;
     private final boolean dialler;
-    private final NettyConnection connection;
+    private final ByteStream stream;
     private final byte[] ours = new byte[GREETING_BYTES];
-    private final byte[] theirs = new byte[GREETING_BYTES];
+    private byte[] theirs = new byte[GREETING_BYTES];
     private final byte[] sockets;
     private boolean greeted;
-    private boolean refused;
 
-    /** {@code plain} is the channel, unless TLS protects it. */
-    Handshake(Keys keys, boolean dialler, NettyConnection connection, @Nullable Channel plain) {
-        this.sockets = plain == null ? new byte[0] : sockets(plain, dialler);
+    /** {@code ends} are the dialler's socket and the listener's, or none if TLS protects the stream. */
+    Handshake(Keys keys, boolean dialler, List<InetSocketAddress> ends, ByteStream stream) {
+        this.sockets = sockets(ends);
         this.keys = keys;
         this.dialler = dialler;
-        this.connection = connection;
+        this.stream = stream;
         byte[] nonce = new byte[NONCE_BYTES];
         keys.random.nextBytes(nonce);
-        Unpooled.wrappedBuffer(ours)
-                .clear()
-                .writeInt(MAGIC)
-                .writeInt(WIRE_VERSION)
-                .writeLong(keys.cluster.getMostSignificantBits())
-                .writeLong(keys.cluster.getLeastSignificantBits())
-                .writeBytes(nonce);
+        ByteBuffer.wrap(ours)
+                .putInt(MAGIC)
+                .putInt(WIRE_VERSION)
+                .putLong(keys.cluster.getMostSignificantBits())
+                .putLong(keys.cluster.getLeastSignificantBits())
+                .put(nonce);
     }
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
+    void start() throws IOException {
         if (dialler) {
-            context.writeAndFlush(Unpooled.wrappedBuffer(ours));
+            stream.write(ours, ours.length);
         }
     }
 
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        if (refused) {
-            in.skipBytes(in.readableBytes());
-        } else if (!greeted) {
-            readGreeting(context, in);
-        } else if (in.readableBytes() >= PROOF_BYTES) {
-            readProof(context, in);
+    /** Takes the parts that have arrived whole, and returns whether the handshake has succeeded. */
+    boolean read(In in) throws IOException {
+        if (!greeted) {
+            readGreeting(in);
         }
+        if (!greeted || in.remaining() < PROOF_BYTES) {
+            return false;
+        }
+        readProof(in.raw(PROOF_BYTES));
+        return true;
     }
 
-    private void readGreeting(ChannelHandlerContext context, ByteBuf in) {
-        if (in.readableBytes() >= Integer.BYTES && in.getInt(in.readerIndex()) != MAGIC) {
-            refuse("the other end does not speak Weft's protocol; check the address");
-        } else if (in.readableBytes() >= GREETING_BYTES) {
-            in.readBytes(theirs);
-            greeted = true;
-            String difference = difference();
-            if (!dialler) {
-                context.writeAndFlush(Unpooled.wrappedBuffer(ours, difference == null ? proof(false) : new byte[0]));
+    private void readGreeting(In in) throws IOException {
+        if (in.remaining() >= Integer.BYTES && ByteBuffer.wrap(in.array()).getInt(in.position()) != MAGIC) {
+            throw new Refusal("the other end does not speak Weft's protocol; check the address");
+        }
+        if (in.remaining() < GREETING_BYTES) {
+            return;
+        }
+        theirs = in.raw(GREETING_BYTES);
+        greeted = true;
+        String difference = difference();
+        if (!dialler) {
+            Out answer = new Out().raw(ours, 0, GREETING_BYTES);
+            if (difference == null) {
+                answer.raw(proof(false), 0, PROOF_BYTES);
             }
-            if (difference != null) {
-                refuse(difference);
-            }
+            stream.write(answer.array(), answer.size());
+        }
+        if (difference != null) {
+            throw new Refusal(difference);
         }
     }
 
     private @Nullable String difference() {
-        ByteBuf greeting = Unpooled.wrappedBuffer(theirs).skipBytes(Integer.BYTES);
-        int version = greeting.readInt();
-        UUID cluster = new UUID(greeting.readLong(), greeting.readLong());
+        ByteBuffer greeting = ByteBuffer.wrap(theirs).position(Integer.BYTES);
+        int version = greeting.getInt();
+        UUID cluster = new UUID(greeting.getLong(), greeting.getLong());
         if (version != WIRE_VERSION) {
             return "the other end speaks wire version " + version + " and this process " + WIRE_VERSION
                     + "; run releases of Weft with the same wire version";
@@ -140,19 +149,15 @@ final class Handshake extends ByteToMessageDecoder {
         return null;
     }
 
-    private void readProof(ChannelHandlerContext context, ByteBuf in) {
-        byte[] proof = new byte[PROOF_BYTES];
-        in.readBytes(proof);
+    private void readProof(byte[] proof) throws IOException {
         if (!MessageDigest.isEqual(proof, proof(!dialler))) {
-            refuse("the other end has a different secret, or a proxy on loopback stands between; give both the same"
-                    + " cluster folder, and connect them directly");
-            return;
+            throw new Refusal(
+                    "the other end has a different secret, or a proxy on loopback stands between; give both the same"
+                            + " cluster folder, and connect them directly");
         }
         if (dialler) {
-            context.writeAndFlush(Unpooled.wrappedBuffer(proof(true)));
+            stream.write(proof(true), PROOF_BYTES);
         }
-        connection.established();
-        context.pipeline().replace(this, "frames", new FrameReader(connection));
     }
 
     private byte[] proof(boolean ofDialler) {
@@ -162,19 +167,12 @@ final class Handshake extends ByteToMessageDecoder {
         return keys.mac.doFinal(sockets);
     }
 
-    private static byte[] sockets(Channel channel, boolean dialler) {
-        List<SocketAddress> ends = List.of(channel.localAddress(), channel.remoteAddress());
+    private static byte[] sockets(List<InetSocketAddress> ends) {
         Out out = new Out();
-        for (SocketAddress end : dialler ? ends : ends.reversed()) {
-            InetSocketAddress socket = (InetSocketAddress) end;
+        for (InetSocketAddress socket : ends) {
             byte[] host = socket.getAddress().getAddress();
             out.raw(host, 0, host.length).i32(socket.getPort());
         }
         return out.toBytes();
-    }
-
-    private void refuse(String reason) {
-        refused = true;
-        connection.broke(Network.MISMATCH + reason);
     }
 }

@@ -4,24 +4,13 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.model.Address;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -31,27 +20,26 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real network, on the loop's epoll. Its sockets close with the loop. */
-@SuppressWarnings("FutureReturnValueIgnored") // a channel's failures arrive as its close
+/**
+ * The real network, on the loop's epoll. Its sockets close with the loop. It uses Netty's sockets and TLS engine without
+ * the channels above them, which took a fifth of a node's time (journal/links.md).
+ */
 public final class NettyNetwork implements Network {
-    static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
-
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
     private static final int MAX_UNPROVEN = 2_048;
-    private static final int MAX_UNREAD_BYTES = 2 * FrameReader.MAX_FRAME_BYTES;
-    private static final int SCRATCH_BYTES = 128 << 10;
     private static final long REFUSAL_LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final Outgoing outgoing;
+    final Buffers buffers = new Buffers();
+    final Handshake.Keys keys;
 
     private final CarrierLoop loop;
     private final Credentials credentials;
-    private final Handshake.Keys keys;
     private final Executor resolver = pool("weft-resolver", 4);
-    private final byte[] scratch = new byte[SCRATCH_BYTES];
+    private final Executor certificates = pool("weft-tls", 2);
 
-    /** Accepted connections still in their handshake, oldest first. Only on the loop's thread. */
+    /** Accepted connections still in their handshake, oldest first. Only in the loop's turn. */
     private final LinkedHashSet<NettyConnection> unproven = new LinkedHashSet<>();
 
     /** Made at first need, since a cluster on loopback has none. */
@@ -78,25 +66,18 @@ public final class NettyNetwork implements Network {
         if (!isLoopback(local)) {
             tls();
         }
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop.sockets())
-                .channel(EpollServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        admit(channel);
-                    }
-                })
-                .bind(local)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            String cause = String.valueOf(bound.cause().getMessage());
+        try {
+            ListeningSocket socket = new ListeningSocket(loop, local, this::admit);
+            Address bound = new Address(address.host(), socket.port());
+            outgoing.post(socket::start);
+            return bound;
+        } catch (IOException e) {
+            String cause = String.valueOf(e.getMessage());
             String advice = cause.contains("(-98)") // EADDRINUSE
                     ? "port in use; stop the process that has it, or choose another port"
                     : cause + "; give one of this machine's addresses, and a port that this user may use";
-            throw cannotListen(address, advice, bound.cause());
+            throw cannotListen(address, advice, e);
         }
-        return new Address(address.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
     }
 
     @Override
@@ -109,7 +90,7 @@ public final class NettyNetwork implements Network {
         NettyConnection connection = new NettyConnection(this, loop, receiver);
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
-            outgoing.onLoopThread(() -> dial(connection, new InetSocketAddress(literal, address.port())));
+            outgoing.later(() -> dial(connection, new InetSocketAddress(literal, address.port())));
         } else {
             resolver.execute(() -> resolve(connection, address));
         }
@@ -131,9 +112,8 @@ public final class NettyNetwork implements Network {
         unproven.remove(connection);
     }
 
-    /** An array for one frame, valid until the next call. */
-    byte[] scratch(int length) {
-        return length <= scratch.length ? scratch : new byte[length];
+    ByteStream encrypt(TcpSocket socket, boolean dialler, ByteStream.Reader reader) {
+        return new TlsStream(tls().newEngine(dialler), socket, buffers, reader, this::checkCertificate);
     }
 
     void logRefusal(@Nullable SocketAddress from, String reason) {
@@ -150,7 +130,7 @@ public final class NettyNetwork implements Network {
             return;
         }
         InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
-        outgoing.onLoopThread(() -> {
+        outgoing.post(() -> {
             if (remote.isUnresolved()) {
                 connection.broke("the host name " + address.host() + " is unknown");
             } else {
@@ -160,67 +140,41 @@ public final class NettyNetwork implements Network {
     }
 
     private void dial(NettyConnection connection, InetSocketAddress remote) {
-        if (connection.isClosed() || loop.sockets().isShuttingDown()) {
-            return;
-        }
-        Future<Channel> dialled = Dial.start(loop.sockets(), remote, connection::isClosed);
-        dialled.addListener(_ -> {
-            if (dialled.isSuccess()) {
-                open(dialled.getNow(), connection, true);
-            } else {
-                connection.broke(describe(dialled.cause()));
-            }
-        });
+        new Dial(loop, outgoing, buffers, remote, connection).attempt();
     }
 
-    private void admit(Channel channel) {
+    private void admit(int descriptor) throws IOException {
         if (unproven.size() >= MAX_UNPROVEN) {
             unproven.getFirst().broke(MISMATCH + "too many connections are in their handshake");
         }
         NettyConnection connection = new NettyConnection(this, loop, null);
+        TcpSocket socket = TcpSocket.accepted(descriptor, loop.poller(), buffers, connection);
         unproven.add(connection);
-        open(channel, connection, false);
+        connection.attach(socket, false);
     }
 
-    private void open(Channel channel, NettyConnection connection, boolean dialler) {
-        if (connection.isClosed()) {
-            channel.close();
-            return;
-        }
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNREAD_BYTES, MAX_UNREAD_BYTES));
-        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        connection.attach(channel);
-        if (Objects.equals(channel.localAddress(), channel.remoteAddress())) {
-            // TCP can connect a socket to itself when nothing listens, and it would keep a restarted member off its
-            // port.
-            connection.broke(REFUSED);
-            return;
-        }
-        boolean plain = isLoopback(channel.localAddress()) && isLoopback(channel.remoteAddress());
-        if (!plain) {
-            channel.pipeline().addLast(tls().newHandler(channel, dialler));
-        }
-        channel.pipeline().addLast(new Handshake(keys, dialler, connection, plain ? channel : null), connection);
+    /** On another thread, so that hundreds of new connections do not hold up the loop. */
+    private void checkCertificate(Runnable check, Runnable then) {
+        certificates.execute(() -> {
+            try {
+                check.run();
+            } finally {
+                outgoing.post(then);
+            }
+        });
     }
 
     private Tls tls() {
         Tls made = tls;
         if (made == null) {
-            made = new Tls(credentials, pool("weft-tls", 2));
+            made = new Tls(credentials);
             tls = made;
         }
         return made;
     }
 
-    private static String describe(Throwable cause) {
-        // Netty makes a ConnectException of most errors, so only the number tells ECONNREFUSED.
-        boolean refused = cause instanceof ConnectException
-                && String.valueOf(cause.getMessage()).contains("(-111)");
-        return refused ? REFUSED : cause.toString();
-    }
-
-    private static boolean isLoopback(@Nullable SocketAddress address) {
-        return address instanceof InetSocketAddress inet && inet.getAddress().isLoopbackAddress();
+    static boolean isLoopback(InetSocketAddress address) {
+        return address.getAddress().isLoopbackAddress();
     }
 
     private static UncheckedIOException cannotListen(Address address, String why, @Nullable Throwable cause) {

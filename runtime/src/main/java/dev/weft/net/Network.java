@@ -34,7 +34,7 @@ public interface Network {
             send(out.array(), 0, out.size());
         }
 
-        /** Whether the other host is known to have taken all that was sent. Its process may not have read it. Costs no packet. */
+        /** Whether the other host is known to have taken all that was sent. Its process may not have read it. Only for timers. */
         default boolean isDelivered() {
             return false;
         }

@@ -2,30 +2,28 @@ package dev.weft.net;
 
 import dev.weft.loop.CarrierLoop;
 import dev.weft.wire.Out;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Gathers each connection's frames during a batch, and writes each connection once at its end. Buffers are lent for the
  * batch only, so that a quiet connection holds none. The system calls are made without the loop lock.
  */
-final class Outgoing {
+final class Outgoing implements CarrierLoop.Output {
     private static final int SPARE_BUFFERS = 32;
     private static final int LARGEST_SPARE_BYTES = 1 << 20;
 
     private final CarrierLoop loop;
-    private final Runnable flush = this::flush;
 
     // Guarded by the loop lock.
     private final ArrayDeque<Out> spare = new ArrayDeque<>();
-    private final List<NettyConnection> due = new ArrayList<>();
+    private final ArrayDeque<NettyConnection> due = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> asked = new ArrayDeque<>();
 
-    // Only on the loop's thread.
+    // Only in the loop's turn.
     private final ArrayDeque<NettyConnection> writing = new ArrayDeque<>();
-    private final ArrayDeque<ByteBuf> bytes = new ArrayDeque<>();
+    private final ArrayDeque<Out> frames = new ArrayDeque<>();
+    private final ArrayDeque<Out> written = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
     Outgoing(CarrierLoop loop) {
         this.loop = loop;
@@ -38,38 +36,53 @@ final class Outgoing {
 
     /** The connection has frames to write. The caller holds the lock. */
     void add(NettyConnection connection) {
-        if (due.isEmpty()) {
-            onLoopThread(flush);
-        }
+        askForFlush();
         due.add(connection);
     }
 
-    /** Runs the task at the end of the batch, after the writes asked for so far. */
-    void onLoopThread(Runnable task) {
-        try {
-            loop.sockets().execute(task);
-        } catch (RejectedExecutionException _) {
-            // The loop has closed, and every socket with it.
-        }
+    /** Runs the task in the loop's turn and without the lock, after the writes asked for so far. The caller holds the lock. */
+    void later(Runnable task) {
+        askForFlush();
+        asked.add(task);
     }
 
-    private void flush() {
-        loop.runProtocol(this::collect);
-        while (!writing.isEmpty()) {
-            writing.remove().write(bytes.remove());
-        }
+    /** As {@link #later}, for a caller without the lock. */
+    void post(Runnable task) {
+        loop.execute(() -> later(task));
     }
 
-    private void collect() {
-        for (NettyConnection connection : due) {
-            Out frames = connection.takeFrames();
-            bytes.add(NettyNetwork.ALLOCATOR.directBuffer(frames.size()).writeBytes(frames.array(), 0, frames.size()));
+    @Override
+    public void collect() {
+        for (Out buffer = written.poll(); buffer != null && spare.size() < SPARE_BUFFERS; buffer = written.poll()) {
+            buffer.truncate(0);
+            spare.push(buffer);
+        }
+        for (NettyConnection connection = due.poll(); connection != null; connection = due.poll()) {
             writing.add(connection);
-            if (spare.size() < SPARE_BUFFERS && frames.array().length <= LARGEST_SPARE_BYTES) {
-                frames.truncate(0);
-                spare.push(frames);
+            frames.add(connection.takeFrames());
+        }
+        for (Runnable task = asked.poll(); task != null; task = asked.poll()) {
+            tasks.add(task);
+        }
+    }
+
+    @Override
+    public void write() {
+        for (NettyConnection connection = writing.poll(); connection != null; connection = writing.poll()) {
+            Out buffer = frames.remove();
+            connection.write(buffer);
+            if (written.size() < SPARE_BUFFERS && buffer.array().length <= LARGEST_SPARE_BYTES) {
+                written.add(buffer);
             }
         }
-        due.clear();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+        }
+    }
+
+    private void askForFlush() {
+        if (due.isEmpty() && asked.isEmpty()) {
+            loop.afterBatch(this);
+        }
     }
 }

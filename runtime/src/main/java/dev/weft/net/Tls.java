@@ -1,13 +1,12 @@
 package dev.weft.net;
 
 import dev.weft.config.Credentials;
-import io.netty.channel.Channel;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /**
@@ -17,11 +16,8 @@ import javax.net.ssl.SSLException;
 final class Tls {
     private final SslContext dialling;
     private final SslContext listening;
-    private final Executor handshakes;
 
-    /** {@code handshakes} checks the certificates, so that hundreds of new connections do not hold up the loop. */
-    Tls(Credentials credentials, Executor handshakes) {
-        this.handshakes = handshakes;
+    Tls(Credentials credentials) {
         var key = credentials.privateKey();
         var certificate = credentials.certificate();
         // The certificate says "a process of this cluster", whatever its host.
@@ -31,8 +27,8 @@ final class Tls {
         listening = build(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE), credentials);
     }
 
-    SslHandler newHandler(Channel channel, boolean dialler) {
-        return (dialler ? dialling : listening).newHandler(channel.alloc(), handshakes);
+    SSLEngine newEngine(boolean dialler) {
+        return (dialler ? dialling : listening).newEngine(UnpooledByteBufAllocator.DEFAULT);
     }
 
     private static SslContext build(SslContextBuilder builder, Credentials credentials) {

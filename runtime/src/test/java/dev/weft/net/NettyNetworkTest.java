@@ -66,6 +66,38 @@ class NettyNetworkTest {
     }
 
     @Test
+    void manyTlsHandshakesAtOnceAllFinish() throws Exception {
+        Address server = echoServer(ownHost());
+        Network network = new NettyNetwork(loop, CLUSTER);
+        List<Client> clients = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            clients.add(new Client(network, server));
+            clients.getLast().send(new byte[] {(byte) i});
+        }
+        for (int i = 0; i < clients.size(); i++) {
+            assertThat(clients.get(i).frames.take()).containsExactly(i);
+        }
+    }
+
+    @Test
+    void framesAreDeliveredWhenTheOtherHostHasThemThoughItsProcessHasNotRead() throws Exception {
+        Client client = new Client(CLUSTER, echoServer("127.0.0.1"));
+        client.send(new byte[1]);
+        client.frames.take();
+        try (var _ = serverLoop.lock()) {
+            client.send(new byte[1]);
+            while (!client.isDelivered()) {
+                Thread.sleep(5);
+            }
+            client.send(new byte[32 << 20]);
+            Thread.sleep(100);
+            assertThat(client.isDelivered()).isFalse();
+        }
+        assertThat(client.frames.take()).hasSize(1);
+        assertThat(client.frames.take()).hasSize(32 << 20);
+    }
+
+    @Test
     void anotherClusterIsToldSo() throws Exception {
         assertThat(new Client(OTHER, echoServer("127.0.0.1")).closed.get())
                 .startsWith(Network.MISMATCH)
@@ -223,10 +255,19 @@ class NettyNetworkTest {
         private final Network.Connection connection;
 
         Client(ClusterConfig config, Address server) {
-            Network network = new NettyNetwork(loop, config);
+            this(new NettyNetwork(loop, config), server);
+        }
+
+        Client(Network network, Address server) {
             try (var _ = loop.lock()) {
                 connection = network.connect(server, this);
             }
+        }
+
+        boolean isDelivered() throws Exception {
+            CompletableFuture<Boolean> delivered = new CompletableFuture<>();
+            loop.execute(() -> delivered.complete(connection.isDelivered()));
+            return delivered.get();
         }
 
         void send(byte[] frame) {

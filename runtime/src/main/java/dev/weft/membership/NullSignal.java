@@ -32,7 +32,8 @@ final class NullSignal {
     boolean findsNoProcess(long pid) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(STATE);
-            int result = (int) kill.invokeExact(state, Math.toIntExact(pid), 0);
+            // Not invokeExact: the JDK can come to hold two equal method types, and that compares them by identity.
+            int result = (int) kill.invoke(state, Math.toIntExact(pid), 0);
             return result != 0 && state.get(JAVA_INT, ERRNO) == ESRCH;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call kill", e);

@@ -23,7 +23,6 @@ final class Bodies implements Application {
     /** Whether a call has ever run beside unreleased writes. Its own thread sets it, before it asks. */
     static boolean anyNotes;
 
-    private final ObjectSpace space;
     private final Catalog catalog;
     private final Values values;
     private final Messages messages;
@@ -31,9 +30,7 @@ final class Bodies implements Application {
     /** The identity that the constructor now running is to take. */
     private record Birth(Identity identity, Frame frame) {}
 
-    Bodies(ObjectSpace space, Catalog catalog, Values values, Messages messages) {
-        this.space = space;
-
+    Bodies(Catalog catalog, Values values, Messages messages) {
         this.catalog = catalog;
         this.values = values;
         this.messages = messages;
@@ -66,12 +63,7 @@ final class Bodies implements Application {
         space.knownClasses.requireNoOrphans(identity.type, space.threads);
         identity.constructing = true;
         try {
-            Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
-            if (frame.reach != null) {
-                frame.doubt(); // a constructor's first assignments leave no marks
-                space.escapes.settle(identity, frame);
-            }
-            return body;
+            return ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
         } finally {
             identity.constructing = false;
             identity.left();
@@ -97,12 +89,7 @@ final class Bodies implements Application {
             if (operation == null) {
                 return Messages.noSuchOperation();
             }
-            Object result;
-            try {
-                result = operation.run(frame, messages.arguments(in));
-            } finally {
-                space.escapes.settle(identity, frame);
-            }
+            Object result = operation.run(frame, messages.arguments(in));
             return messages.returned(result, operation.resultName);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
@@ -136,12 +123,17 @@ final class Bodies implements Application {
 
     @Override
     public byte[] save(Object body) {
-        return noted(body, values.save(body));
+        Identity identity = Identity.require(body);
+        long walk = Parts.saving(identity);
+        byte[] state = values.save(body);
+        Parts.savedWhole(identity, walk);
+        return state;
     }
 
     @Override
     public byte[] saveFields(Object body, byte[] base, long fields) {
-        return noted(body, values.saveFields(body, base, fields));
+        Parts.saving(Identity.require(body));
+        return values.saveFields(body, base, fields);
     }
 
     @Override
@@ -166,8 +158,8 @@ final class Bodies implements Application {
 
     @Override
     public byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
-        byte[] state = values.merge(body, base, note, assigned, whole);
-        return state == null ? null : noted(body, state);
+        Parts.saving(Identity.require(body));
+        return values.merge(body, base, note, assigned, whole);
     }
 
     @Override
@@ -193,7 +185,7 @@ final class Bodies implements Application {
     @Override
     public long restore(Object body, byte[] state, long keep) {
         long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
-        space.escapes.replaced(Identity.require(body), replaced);
+        Parts.undone(Identity.require(body));
         return replaced;
     }
 
@@ -215,13 +207,7 @@ final class Bodies implements Application {
     @Override
     public boolean mustStay(Object body) {
         Identity identity = Identity.require(body);
-        if (!identity.mustStay()) {
-            return identity.holdsLocks();
-        }
-        if (identity.type.hasParts) {
-            space.sweeper.keep(identity);
-        }
-        return true;
+        return identity.mustStay() || identity.holdsLocks();
     }
 
     @Override
@@ -231,15 +217,8 @@ final class Bodies implements Application {
 
     @Override
     public void deleted(Object body) {
-        space.escapes.forget(Identity.require(body));
-    }
-
-    private static byte[] noted(Object body, byte[] state) {
-        Loose loose = Identity.require(body).loose;
-        if (loose != null) {
-            loose.savedNanos = System.nanoTime();
-            loose.saved = state;
-        }
-        return state;
+        Identity identity = Identity.require(body);
+        identity.deleted = true;
+        Parts.deleted(identity);
     }
 }

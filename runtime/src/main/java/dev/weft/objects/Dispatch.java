@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Dispatch {
     private final Threads threads;
     private final Messages messages;
-    private final Escapes escapes;
 
-    Dispatch(Threads threads, Messages messages, Escapes escapes) {
-        this.escapes = escapes;
+    Dispatch(Threads threads, Messages messages) {
         this.threads = threads;
         this.messages = messages;
     }
@@ -60,16 +58,11 @@ final class Dispatch {
         return visit.entered ? visit.result : method.invokeWithArguments(arguments);
     }
 
-    /** Saves what has changed outside any frame, but where a holder has unreleased writes. False if the body is gone. */
-    boolean save(Identity target) {
-        return save(target, 0, null);
-    }
-
-    /** Also saves what has been changed in these fields by way of that value. */
-    boolean save(Identity target, long fields, @Nullable Object through) {
+    /** Saves what a task has changed in these fields. False if the body is gone. */
+    boolean save(Identity target, long fields, Object task) {
         return target.mayBeLive()
                 && enter(target, frame -> {
-                            frame.changedThrough(through, fields);
+                            frame.changedThrough(task, fields);
                             threads.changedEarlier(frame, fields);
                             frame.doubt();
                             return null;
@@ -85,7 +78,6 @@ final class Dispatch {
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
         Outsiders.checkpoint();
-        Outsiders.pausing();
         return result(target, operation, threads.call(target.ref, messages.request(operation, arguments)));
     }
 
@@ -103,17 +95,7 @@ final class Dispatch {
     /** Runs application code in a frame. Its result is no copy, and may be a part of the state. */
     private Visit visit(Identity target, Work work) {
         Outsiders.checkpoint();
-        Visit visit = enter(target, frame -> {
-            try {
-                return work.run(frame);
-            } finally {
-                escapes.settle(target, frame);
-            }
-        });
-        if (visit.result != null && !Immutables.isAtom(visit.result)) {
-            escapes.lent(target);
-        }
-        return visit;
+        return enter(target, work);
     }
 
     private Visit enter(Identity target, Work work) {

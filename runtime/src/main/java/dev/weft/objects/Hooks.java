@@ -8,11 +8,14 @@ import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
 import dev.weft.values.IdentityHashes;
 import dev.weft.values.Markers;
+import dev.weft.values.Reachable;
 import dev.weft.values.Writes;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.SerializedLambda;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +25,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +151,26 @@ public final class Hooks {
         return identity != null
                 ? identity.hashCode()
                 : value instanceof ThreadHandle ? value.hashCode() : System.identityHashCode(value);
+    }
+
+    /** If the lambda's target is this bridge, the same lambda with the method that the bridge calls. */
+    public static SerializedLambda unbridged(
+            SerializedLambda lambda, Class<?> host, String bridge, int kind, String owner, String name, String type) {
+        return !lambda.getImplMethodName().equals(bridge)
+                ? lambda
+                : new SerializedLambda(
+                        host,
+                        lambda.getFunctionalInterfaceClass(),
+                        lambda.getFunctionalInterfaceMethodName(),
+                        lambda.getFunctionalInterfaceMethodSignature(),
+                        kind,
+                        owner,
+                        name,
+                        type,
+                        lambda.getInstantiatedMethodType(),
+                        IntStream.range(0, lambda.getCapturedArgCount())
+                                .mapToObj(lambda::getCapturedArg)
+                                .toArray());
     }
 
     // Calls
@@ -275,36 +300,46 @@ public final class Hooks {
         call(target, key, new @Nullable Object[] {value});
     }
 
-    /** The value is in the static. Takes and gives the last that this run of the method has told of. */
-    public static @Nullable Object reaching(@Nullable Object value, @Nullable Object last, String name) {
-        return value == last ? value : Reach.add(value, name, true);
+    // The write barrier; see Parts
+
+    /** Before the target may change. Gives what to pass to {@link #changed}. */
+    public static @Nullable Object changing(@Nullable Object target) {
+        return Parts.any && target != null && !PartType.isIgnored(target) && Parts.changing(target) ? null : target;
     }
 
-    /** As {@link #reaching}, for what goes into a static map under one key, or comes out. */
-    public static @Nullable Object reachingEntry(@Nullable Object value, @Nullable Object last, String name) {
-        return value == last ? value : Reach.add(value, name, false);
-    }
-
-    /** As {@link #reaching}, for a static map that is used only by key. */
-    public static @Nullable Object reachingTable(@Nullable Object table, @Nullable Object last, String name) {
-        Reach reach = table == last || table == null ? null : Reach.current();
-        if (reach != null) {
-            reach.tables.put(table, name);
-        }
-        return table;
-    }
-
-    /** Before the value goes into a collection or an atomic, which another thread may share. */
-    public static void offering(@Nullable Object container, @Nullable Object value) {
-        if (container != null && Reach.isConcurrent(container)) {
-            Reach.hand(container, value);
+    public static void changed(@Nullable Object target) {
+        if (Parts.any && target != null && !PartType.isIgnored(target)) {
+            Parts.changed(target);
         }
     }
 
-    /** Before the value goes into a volatile field of the container, or into the container under a lock. */
-    public static void storing(@Nullable Object container, @Nullable Object value) {
-        if (container != null) {
-            Reach.hand(container, value);
+    /** Takes and gives the last target of this store, which is passed to {@link #changed} when the loop ends. */
+    public static @Nullable Object changingInLoop(@Nullable Object target, @Nullable Object last) {
+        if (Parts.any && target != last) {
+            changed(last);
+            changing(target);
+        }
+        return target;
+    }
+
+    public static @Nullable Object changingTransient(@Nullable Object target) {
+        return Parts.any
+                        && target != null
+                        && !PartType.isIgnored(target)
+                        && Reachable.savesTransients(target.getClass())
+                ? changing(target)
+                : null;
+    }
+
+    /** Before a method is run on the target by reflection. A woven method has barriers of its own. */
+    public static @Nullable Object invoking(@Nullable Object target) {
+        return Parts.any && target != null && target.getClass().getClassLoader() == null ? changing(target) : null;
+    }
+
+    /** Before a map's {@code get} or an iterator's {@code next}. */
+    public static void reading(@Nullable Object target) {
+        if (Parts.anyChangedByReads && target != null) {
+            Parts.reading(target);
         }
     }
 
@@ -360,16 +395,6 @@ public final class Hooks {
     public static void publishing(@Nullable Object via) {
         if (Outsiders.any) {
             Outsiders.publishing(via);
-        }
-    }
-
-    /** Before a value is stored so that, if it is the one in {@code source}, both the field and the static have it. */
-    public static void sharingWithStatic(
-            @Nullable Object value, @Nullable Object source, Object self, String field, String global) {
-        if (value == source && Identity.of(self) != null && Immutables.isGrowable(value)) {
-            refuse(field + " and the static " + global + " would hold the same collection, and changes made through"
-                    + " the static would not be saved. Store a copy, such as new ArrayList<>(list), or keep the"
-                    + " collection in a shared object of its own.");
         }
     }
 
@@ -457,14 +482,33 @@ public final class Hooks {
     public static void spawning() {
         Frame frame = ObjectSpace.frame();
         if (frame != null) {
-            Bodies.identityIn(frame).spawned = true;
-            Outsiders.any = true;
+            Tasks.tie(Bodies.identityIn(frame));
+        }
+    }
+
+    /** Before a parallel stream or the like may be started. */
+    public static void forking() {
+        Frame frame = ObjectSpace.frame();
+        if (frame != null) {
+            Tasks.fork(frame);
         }
     }
 
     /** Returns what to give to another thread in place of the task. An application's own executor may look into it. */
     public static @Nullable Object task(@Nullable Object runner, @Nullable Object task) {
         return Tasks.give(task, runner == null || runner.getClass().getClassLoader() == null);
+    }
+
+    /** As {@link #task}, for a collection or an array of them. */
+    public static @Nullable Object tasks(@Nullable Object runner, @Nullable Object tasks) {
+        if (tasks instanceof Object[] array) {
+            Arrays.stream(array).forEach(task -> task(runner, task));
+        } else if (tasks instanceof Collection<?> all && !all.stream().allMatch(ForkJoinTask.class::isInstance)) {
+            return all.stream().map(task -> task(runner, task)).toList();
+        } else if (tasks instanceof Collection<?> all) {
+            all.forEach(task -> task(runner, task));
+        }
+        return tasks;
     }
 
     /** Whether a body has given this task to another thread, so that its method must go through {@link #perform}. */
@@ -497,7 +541,7 @@ public final class Hooks {
 
     /** Before a call that may block in the JDK. */
     public static void pausing() {
-        Outsiders.pausing();
+        Outsiders.checkpoint();
         tell(PAUSING);
     }
 
@@ -513,7 +557,9 @@ public final class Hooks {
 
     /** Takes and gives whether this run of the calling method has been exposed. */
     public static boolean expose(boolean already) {
-        if (!already) {
+        Frame frame = already ? null : ObjectSpace.frame();
+        if (frame != null && !frame.exposed) {
+            Parts.watch(Bodies.identityIn(frame));
             tell(Threads::expose);
         }
         return true;

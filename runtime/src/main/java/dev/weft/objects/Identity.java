@@ -55,8 +55,8 @@ public final class Identity {
     @Nullable
     Roster roster;
 
-    /** Null while only frames can change the state. */
-    volatile @Nullable Loose loose;
+    /** Null until the body's code has reached outside it. */
+    volatile Parts.@Nullable Owner owner;
 
     /** One hold of a {@link Lock}. */
     record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {}
@@ -108,22 +108,9 @@ public final class Identity {
         return body != null && !dropped;
     }
 
-    Loose loosen() {
-        Loose known = loose;
-        if (known != null) {
-            return known;
-        }
-        synchronized (this) {
-            known = Objects.requireNonNullElseGet(loose, Loose::new);
-            loose = known;
-            return known;
-        }
-    }
-
-    /** Whether outside code may refer to the body's objects, or it has something that a load would not bring back. */
+    /** Whether a task may refer to the body's objects, or it has something that a load would not bring back. */
     boolean mustStay() {
-        Loose known = loose;
-        return spawned || (known != null && known.mustStay()) || type.hasUnsavedState(Escapes.body(this));
+        return spawned || type.hasUnsavedState(Objects.requireNonNull(body));
     }
 
     synchronized void locked(Hold hold) {

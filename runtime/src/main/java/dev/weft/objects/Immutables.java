@@ -2,6 +2,8 @@ package dev.weft.objects;
 
 import dev.weft.LogicalThread;
 import dev.weft.values.Fields;
+import dev.weft.values.JdkTypes;
+import dev.weft.values.Reachable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -88,12 +90,45 @@ public final class Immutables {
         return true;
     }
 
-    /** Whether this is one of the JDK's collections or maps, and neither read-only nor of a fixed size. */
-    static boolean isGrowable(@Nullable Object value) {
-        return value != null
-                && isJdkCollection(value)
-                && !isFixed(value)
-                && !value.getClass().getName().equals("java.util.Arrays$ArrayList");
+    /**
+     * Whether the value is built as libraries build their immutable ones, around private arrays, collections and cached
+     * views. It holds nothing that is made for change by many threads, and nothing that {@link Parts} could not guard.
+     */
+    static boolean seemsImmutable(Object value) {
+        if (value.getClass().getClassLoader() == null || value.getClass().isArray()) {
+            return isAtom(value)
+                    || (isFixed(value) && parts(value).stream().allMatch(part -> part == null || seemsImmutable(part)));
+        }
+        boolean[] guarded = {isValueClass(value.getClass())};
+        Reachable.walk(value, part -> !isAtom(part) && (guarded[0] &= canBeFrozen(part.getClass())));
+        return guarded[0];
+    }
+
+    private static boolean isValueClass(Class<?> type) {
+        return Fields.of(type).stream()
+                        .allMatch(field -> (field.getModifiers() & (Modifier.FINAL | Modifier.TRANSIENT)) != 0)
+                || Stream.of(type.getMethods())
+                        .anyMatch(method ->
+                                method.getName().equals("equals") && method.getDeclaringClass() != Object.class);
+    }
+
+    private static boolean canBeFrozen(Class<?> type) {
+        if (type.isArray() || type.isHidden() || type == Object.class) {
+            return true;
+        }
+        if (JdkTypes.isConcurrent(type) || type.getClassLoader() == null) {
+            return !JdkTypes.isConcurrent(type) && type.getPackageName().equals("java.util");
+        }
+        return Reachable.savesTransients(type)
+                || Fields.of(type).stream()
+                        .allMatch(field -> !Modifier.isTransient(field.getModifiers())
+                                || field.getDeclaringClass().getClassLoader() == null
+                                || field.getType().isPrimitive()
+                                || isJdkValue(field.getType().getName()));
+    }
+
+    static boolean isReadOnlyCollection(Class<?> type) {
+        return READ_ONLY_COLLECTION.matcher(type.getName()).matches();
     }
 
     static boolean isAtom(Object value) {
@@ -104,7 +139,7 @@ public final class Immutables {
     private static boolean isFixed(Object value) {
         Class<?> type = value.getClass();
         if (isJdkCollection(value)) {
-            return READ_ONLY_COLLECTION.matcher(type.getName()).matches();
+            return isReadOnlyCollection(type);
         }
         return type != Object.class
                 && !type.isArray()

@@ -16,9 +16,6 @@ public final class ObjectSpace implements AutoCloseable {
     final Threads threads;
     final Messages messages;
     final Dispatch calls;
-
-    final Escapes escapes;
-    final Sweeper sweeper;
     final Bodies bodies;
     final KnownClasses knownClasses;
     private final Backend backend;
@@ -35,11 +32,8 @@ public final class ObjectSpace implements AutoCloseable {
         Values values = new ValueCodec(code.loader(), catalog);
         this.threads = threads;
         this.messages = new Messages(values);
-
-        this.escapes = new Escapes(this, values);
-        this.sweeper = new Sweeper(this, values);
-        this.calls = new Dispatch(threads, messages, escapes);
-        this.bodies = new Bodies(this, catalog, values, messages);
+        this.calls = new Dispatch(threads, messages);
+        this.bodies = new Bodies(catalog, values, messages);
         this.backend = new ClusterBackend(this, threads, nodeName);
     }
 

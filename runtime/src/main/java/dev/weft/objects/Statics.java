@@ -97,10 +97,24 @@ public final class Statics {
         return className.endsWith("Logger") || className.endsWith(".logging.Log");
     }
 
-    /** The weaver has checked that the class only reads its arrays, which is enough if they are private. */
+    /**
+     * The weaver has checked that the class only reads its arrays, which is enough if they are private. A value that only
+     * seems immutable is frozen, so that a change to it is refused when it comes.
+     */
     private static boolean isConstant(Field field) {
-        return Modifier.isFinal(field.getModifiers())
-                && ((field.getType().isArray() && Modifier.isPrivate(field.getModifiers()))
-                        || Immutables.isImmutable(Fields.read(field, null)));
+        if (!Modifier.isFinal(field.getModifiers())) {
+            return false;
+        }
+        Object value = Fields.read(field, null);
+        if (value == null
+                || (field.getType().isArray() && Modifier.isPrivate(field.getModifiers()))
+                || Immutables.isImmutable(value)) {
+            return true;
+        }
+        boolean accepted = Immutables.seemsImmutable(value);
+        if (accepted) {
+            Parts.freeze(field, value);
+        }
+        return accepted;
     }
 }

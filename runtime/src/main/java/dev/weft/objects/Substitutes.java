@@ -59,10 +59,6 @@ public final class Substitutes {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
             Outsiders.checkpoint();
-            Frame frame = ObjectSpace.frame();
-            if (frame != null && frame.hasBody()) {
-                ObjectSpace.current().escapes.settle(Identity.require(frame.body()), frame);
-            }
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
             // A wait of over a century has no limit, and no deadline that could overflow.
             threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);

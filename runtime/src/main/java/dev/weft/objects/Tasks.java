@@ -7,12 +7,16 @@ import dev.weft.values.Fields;
 import dev.weft.values.WeakIdentityMap;
 import java.lang.invoke.MethodHandle;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -36,20 +40,20 @@ final class Tasks {
     /** Spares a process without tasks the look-ups. Whoever runs a task has seen it set. */
     private static boolean any;
 
-    /** {@code holdsParts} is false if the task can reach state only through statics and a body's methods. */
-    private record Errand(Identity giver, Frame call, long fields, boolean holdsParts, int replacements) {}
+    /** The calls that have started a parallel stream, by their bodies. */
+    private static final Map<Frame, Identity> FORKS = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** For each body, how many of its tasks have unsaved changes. */
+    private static final Map<Identity, Integer> CHANGING = new ConcurrentHashMap<>();
+
+    private record Errand(Identity giver, Frame call) {}
 
     private static final class Run {
         final Object task;
         final @Nullable Errand errand;
-        final Reach reach = new Reach();
 
-        /** It has been told that its parts were replaced. Its handlers must be able to say so. */
-        boolean refused;
-
-        /** The giver's parts when they were first asked for. */
-        @Nullable
-        Set<Object> parts;
+        /** The giver's fields that it has changed since its last save. */
+        long changed;
 
         Run(Object task, @Nullable Errand errand) {
             this.task = task;
@@ -94,19 +98,44 @@ final class Tasks {
             Run run = CURRENT.get();
             return run == null || !holdsParts ? null : run.errand;
         }
-        if (!holdsParts
-                && held.stream().map(Identity::of).noneMatch(shared -> shared != null && shared.mayBeLive())
-                && frame.reach == null) {
+        if (!holdsParts && held.stream().map(Identity::of).noneMatch(shared -> shared != null && shared.mayBeLive())) {
             return null;
         }
         Identity giver = Bodies.identityIn(frame);
-        ObjectSpace.current().escapes.tie(giver);
-        return new Errand(
-                giver,
-                frame,
-                frame.lend(),
-                holdsParts,
-                giver.loosen().replacements.get());
+        tie(giver);
+        frame.lend();
+        return new Errand(giver, frame);
+    }
+
+    /** The body gives code to another thread. */
+    static void tie(Identity giver) {
+        giver.spawned = true;
+        Outsiders.any = true;
+        Parts.watch(giver);
+    }
+
+    static void fork(Frame frame) {
+        Identity giver = Bodies.identityIn(frame);
+        Parts.watch(giver);
+        frame.lend();
+        FORKS.put(frame, giver);
+    }
+
+    /** Whether the calling thread works for the body, and so sees to it that its change to these fields is saved. */
+    static boolean changing(Identity body, long fields) {
+        Run run = any ? CURRENT.get() : null;
+        if (run != null && run.errand != null && run.errand.giver == body) {
+            if (run.changed == 0) {
+                CHANGING.merge(body, 1, Integer::sum);
+            }
+            run.changed |= fields;
+            return true;
+        }
+        synchronized (FORKS) {
+            FORKS.keySet().removeIf(Frame::hasTakenBack);
+            return Thread.currentThread() instanceof ForkJoinWorkerThread
+                    && FORKS.values().stream().anyMatch(giver -> giver == body);
+        }
     }
 
     /** An object that can only be a stage of a future, which has no method that checks in, nor a use for identity. */
@@ -143,89 +172,49 @@ final class Tasks {
         Run outer = CURRENT.get();
         Run run = new Run(task, errand);
         CURRENT.set(run);
-        count(errand, 1);
         try (AutoCloseable _ = () -> end(run, outer)) {
             return work.run();
         }
     }
 
-    private static void count(@Nullable Errand errand, int change) {
-        if (errand != null) {
-            errand.giver.loosen().running.addAndGet(change);
-            errand.giver.loosen().holding.addAndGet(errand.holdsParts ? change : 0);
-        }
-    }
-
     private static void end(Run run, @Nullable Run outer) {
         CURRENT.set(outer);
-        count(run.errand, -1);
-        Outsiders.guarded(() -> save(run, 0));
-        Outsiders.checkNoted();
-    }
-
-    static @Nullable Reach reach() {
-        Run run = any ? CURRENT.get() : null;
-        return run == null || run.errand == null ? null : run.reach;
-    }
-
-    /** Whether the value is a part of the body whose task the thread runs. */
-    static boolean isGivers(Object value) {
-        Run run = any ? CURRENT.get() : null;
-        if (run == null || run.errand == null || !run.errand.holdsParts || run.errand.giver.body == null) {
-            return false;
-        }
-        if (run.parts == null) {
-            run.parts = ObjectSpace.current().escapes.partsOf(run.errand.giver);
-        }
-        return run.parts.contains(value);
+        save(run);
     }
 
     /** Saves what the calling thread's task has changed so far, if it is in one. */
     static void checkpoint() {
         Run run = any ? CURRENT.get() : null;
         if (run != null) {
-            CURRENT.set(null); // what saving reaches is not the task's
-            try {
-                save(run, 1);
-            } finally {
-                CURRENT.set(run);
-            }
+            save(run);
         }
     }
 
-    /** {@code own} is how many of the giver's running tasks are this one. */
-    private static void save(Run run, int own) {
+    /** While the giving call runs, its own last save covers the task, and a constructor may be waiting for it. */
+    private static void save(Run run) {
         ObjectSpace space = ObjectSpace.installed();
         Errand errand = run.errand;
-        if (space == null || errand == null) {
+        long fields = run.changed;
+        if (space == null || errand == null || fields == 0) {
             return;
         }
-        if (!errand.call.hasTakenBack()) {
-            // The call's own last save covers the body, and a constructor may be waiting for its task.
-            run.reach.roots.forEach((root, route) -> space.escapes.suspects.add(errand.giver, root, route));
-            return;
-        }
-        boolean alone = errand.giver.loosen().running.get() == own;
-        space.escapes.settle(errand.giver, null, run.reach, errand.holdsParts);
-        run.reach.forgetEntries();
-        if (errand.holdsParts) {
-            if (!run.refused
-                    && errand.replacements != errand.giver.loosen().replacements.get()) {
-                run.refused = true;
-                throw new RefusedError("A task of " + errand.giver.ref + " may hold a part of its state that was"
-                        + " replaced when another thread's writes were undone, so a change to it cannot be saved. Let the"
-                        + " task call the object's methods, or keep the part in a final field.");
+        run.changed = 0;
+        boolean alone =
+                CHANGING.compute(errand.giver, (_, count) -> count == null || count == 1 ? null : count - 1) == null;
+        try {
+            if (!errand.call.hasTakenBack()
+                    || space.calls.save(errand.giver, alone ? fields : 0, run.task)
+                    || errand.giver.deleted) {
+                return;
             }
-            try {
-                space.escapes.save(
-                        errand.giver, alone ? errand.fields : 0, run.task, null, "a task that it had started");
-            } catch (RefusedError | RuntimeException e) {
-                // Other tasks may have upset the encoding, and the last of them saves for all.
-                if (alone || !errand.giver.mayBeLive()) {
-                    throw e;
-                }
+        } catch (RefusedError | RuntimeException e) {
+            if (alone) {
+                throw e;
             }
+            return; // other tasks have upset the encoding, and the last of them saves for all
         }
+        throw new RefusedError("A task changed the state of " + errand.giver.ref + " after the object had moved or been"
+                + " loaded afresh, so the change cannot be saved. Let the task call the object's methods.");
     }
 
     /** What a JDK executor has in its queue for the task, or else the task. */

@@ -48,9 +48,6 @@ public final class Frame {
     @Nullable
     Set<Object> aliases;
 
-    /** What the call has reached outside its object. Only the application's side looks into it. */
-    public @Nullable Object reach;
-
     /** The call has given a task to another thread. */
     private boolean lent;
 
@@ -65,7 +62,7 @@ public final class Frame {
     private volatile boolean takenBack;
 
     /** The call has waited for all that it and its object had seen. */
-    boolean exposed;
+    public boolean exposed;
 
     /** Null unless the call has run beside another thread's unreleased writes, or has put off a save. */
     @Nullable

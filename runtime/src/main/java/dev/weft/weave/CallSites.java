@@ -34,8 +34,9 @@ final class CallSites {
     private static final Set<String> BLOCKING_IN_QUEUES =
             Names.words("take takeFirst takeLast put putFirst putLast poll offer transfer get");
 
-    private static final Set<String> SPAWNING = Names.words(
-            "start startVirtualThread execute submit fork schedule scheduleAtFixedRate scheduleWithFixedDelay");
+    private static final Set<String> SPAWNING = Names.words("""
+            start startVirtualThread execute submit fork schedule scheduleAtFixedRate scheduleWithFixedDelay invoke
+            invokeAll invokeAny""");
     private static final Set<String> SPAWNERS = Names.words("""
             java/lang/Thread java/lang/Thread$Builder java/util/Timer java/util/concurrent/Executor
             java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
@@ -60,6 +61,7 @@ final class CallSites {
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || blocks(owner, name)
                 || spawns(in.hierarchy, owner, name)
+                || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
                 || REFLECTIVE.contains(owner)
                 || IdentitySites.STAND_INS.containsKey(owner);
     }
@@ -79,6 +81,11 @@ final class CallSites {
                 site.hook("task");
                 site.code.pop();
             }
+        }
+        if (name.startsWith("parallel")
+                || (owner.endsWith("/ConcurrentHashMap")
+                        && type.descriptorString().startsWith("(J"))) {
+            site.hook("forking");
         }
         if (takesTask(site.owner.hierarchy, owner, name)) {
             watchTask(site, call);
@@ -156,19 +163,22 @@ final class CallSites {
         MethodTypeDesc type = call.typeSymbol();
         Predicate<ClassDesc> isTask = parameter -> TASKS.contains(parameter)
                 || (CALLBACKS.contains(parameter) && isFuture(call.owner().asInternalName()));
-        if (type.parameterList().stream().noneMatch(isTask)) {
+        boolean takesMany = call.name().stringValue().matches("invokeA(ll|ny)")
+                && type.parameterCount() > 0
+                && !isTask.test(type.parameterType(0));
+        if (!takesMany && type.parameterList().stream().noneMatch(isTask)) {
             return;
         }
         int[] slots = site.storeArguments(type);
         for (int i = 0; i < slots.length; i++) {
-            if (isTask.test(type.parameterType(i))) {
+            if (takesMany ? i == 0 : isTask.test(type.parameterType(i))) {
                 if (call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR)) {
                     site.code.aconst_null();
                 } else {
                     site.code.dup();
                 }
                 site.code.aload(slots[i]);
-                site.hook("task");
+                site.hook(takesMany ? "tasks" : "task");
                 site.code.checkcast(type.parameterType(i)).astore(slots[i]);
             }
         }

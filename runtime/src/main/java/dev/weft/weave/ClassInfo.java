@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param woven false for the classes of the JDK and the runtime
  * @param annotated whether it carries {@code @Shared} itself
- * @param natives the names of its native methods
+ * @param unwovenMethods the names of its native methods, or of all if the class is not woven
  */
 record ClassInfo(
         String name,
@@ -28,7 +28,7 @@ record ClassInfo(
         @Nullable String superclass,
         List<String> interfaces,
         List<FieldInfo> fields,
-        Set<String> natives,
+        Set<String> unwovenMethods,
         boolean woven,
         boolean annotated) {
 
@@ -56,10 +56,10 @@ record ClassInfo(
                     field.fieldTypeSymbol(),
                     field.flags().flagsMask()));
         }
-        Set<String> natives = new HashSet<>();
+        Set<String> unwovenMethods = new HashSet<>();
         for (MethodModel method : model.methods()) {
-            if ((method.flags().flagsMask() & ClassFile.ACC_NATIVE) != 0) {
-                natives.add(method.methodName().stringValue());
+            if (!woven || (method.flags().flagsMask() & ClassFile.ACC_NATIVE) != 0) {
+                unwovenMethods.add(method.methodName().stringValue());
             }
         }
         return new ClassInfo(
@@ -68,7 +68,7 @@ record ClassInfo(
                 model.superclass().map(ClassEntry::asInternalName).orElse(null),
                 interfaces,
                 fields,
-                Set.copyOf(natives),
+                Set.copyOf(unwovenMethods),
                 woven,
                 hasAnnotation(model, Shared.class));
     }

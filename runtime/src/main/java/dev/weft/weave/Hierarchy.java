@@ -227,6 +227,22 @@ final class Hierarchy implements ClassHierarchyResolver {
                         && parents(info(name)).stream().anyMatch(parent -> isSubtype(parent, ancestor)));
     }
 
+    /** The class or a supertype, if it has a method of this name whose code the weaver does not see. */
+    @Nullable
+    String unwovenOwner(String owner, String method) {
+        ClassInfo info = info(owner);
+        if (info.unwovenMethods().contains(method)) {
+            return owner;
+        }
+        for (String parent : parents(info)) {
+            String found = unwovenOwner(parent, method);
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
+    }
+
     /** The field that an instruction means. */
     @Nullable
     FieldInfo field(String owner, String name) {

@@ -2,6 +2,7 @@ package dev.weft.weave;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -53,13 +54,31 @@ final class LambdaSites {
             arguments.add(0);
         }
         int flags = (Integer) arguments.get(FLAGS);
-        // Java's own deserialisation knows a serializable one by its target, so that must stay.
-        if ((flags & LambdaMetafactory.FLAG_SERIALIZABLE) == 0) {
-            arguments.set(TARGET, bridged((DirectMethodHandleDesc) arguments.get(TARGET), site.typeSymbol()));
-        }
+        arguments.set(TARGET, bridged((DirectMethodHandleDesc) arguments.get(TARGET), site.typeSymbol()));
         arguments.set(FLAGS, flags | LambdaMetafactory.FLAG_SERIALIZABLE);
         code.invokedynamic(DynamicCallSiteDesc.of(
                 ALT_METAFACTORY, site.name().stringValue(), site.typeSymbol(), arguments.toArray(ConstantDesc[]::new)));
+    }
+
+    /** Starts the method by which Java deserialises the class's lambdas. It knows them by their targets, not by bridges. */
+    void unbridge(MethodWeaver site) {
+        for (CodeElement element : site.listing.elements) {
+            if (element instanceof InvokeDynamicInstruction lambda
+                    && lambda.bootstrapMethod().owner().equals(ALT_METAFACTORY.owner())
+                    && lambda.bootstrapArgs().get(TARGET) instanceof DirectMethodHandleDesc target
+                    && !bridged(target, lambda.typeSymbol()).equals(target)) {
+                site.code
+                        .aload(0)
+                        .loadConstant(owner.desc)
+                        .loadConstant(bridged(target, lambda.typeSymbol()).methodName())
+                        .loadConstant(target.refKind())
+                        .loadConstant(Names.of(target.owner()))
+                        .loadConstant(target.methodName())
+                        .loadConstant(target.lookupDescriptor());
+                site.hook("unbridged");
+                site.code.astore(0);
+            }
+        }
     }
 
     private DirectMethodHandleDesc bridged(DirectMethodHandleDesc target, MethodTypeDesc captured) {

@@ -111,19 +111,21 @@ final class MethodWeaver {
         }
         code.iconst_0().istore(exposedSlot);
         Prologues.write(this);
+        if (isNamed("$deserializeLambda$")) {
+            owner.lambdas.unbridge(this);
+        }
         if (owner.recursive.contains(Polls.signature(method))) {
             hook("pollInRecursion");
         }
         BitSet polls = isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
-        StaticSites statics = new StaticSites(this);
+        Map<Integer, Integer> loops = Polls.tightLoops(listing);
+        ChangeSites changes = new ChangeSites(this, loops);
         HandlerSites guards = new HandlerSites(this);
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
-        StaticLeaks leaks = new StaticLeaks(this);
         SignalSites signals = new SignalSites(this);
         AliasSites aliases = new AliasSites(this);
-        Map<Integer, Integer> loops = Polls.tightLoops(listing);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
             if (loops.containsKey(i)) {
@@ -139,15 +141,14 @@ final class MethodWeaver {
                 hook("poll");
             }
             aliases.before(i);
-            leaks.check(i);
-            statics.before(i);
             signals.before(i);
+            changes.before(i);
             guards.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }
             guards.after(i);
-            statics.after(i);
+            changes.after(i);
             aliases.after(i);
         }
         monitors.end();

@@ -68,7 +68,7 @@ final class Purity {
 
     boolean isNative(String owner, String method) {
         return hierarchy.wovenChain(owner).stream()
-                .anyMatch(info -> info.natives().contains(method));
+                .anyMatch(info -> info.unwovenMethods().contains(method));
     }
 
     /** For a read or a write of a static field. */

@@ -2,99 +2,69 @@ package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
-import dev.weft.tests.harness.Promises;
 import java.beans.PropertyChangeSupport;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A thread outside any call changes a part of an object's state, and says so. The node halts the moment that anyone can
- * know, which leaves a sweep no time.
+ * A thread outside any call changes a part of an object's state. A task of the object has saved that by the time it says
+ * so, and the node halts at that moment. Any other thread is refused, and the part stays as it was.
  */
 @OnCluster
 class EscapeTest {
-    /** The worker takes it at once, but changes the list only when the call that gave it has returned. */
-    record Job(List<String> lines, CountDownLatch taken) {}
+    /** One for each test, in a static of its node. */
+    static final class Scene {
+        private static final Map<String, Scene> ALL = new ConcurrentHashMap<>();
 
-    /** One of each on a node, which halts in each test. */
-    static final class Node {
-        static final CountDownLatch GO = new CountDownLatch(1);
-        static final CompletableFuture<Boolean> DONE = new CompletableFuture<>();
-        static final CompletableFuture<String> LATER = new CompletableFuture<>();
-        static final BlockingQueue<Job> QUEUE = new LinkedBlockingQueue<>();
-        static final Mailbox MAILBOX = new Mailbox();
-        static final Registry REGISTRY = new Registry(0);
-        static final PropertyChangeSupport BEANS = new PropertyChangeSupport("node");
-        static volatile boolean finished;
+        final CountDownLatch go = new CountDownLatch(1);
+        final CountDownLatch taken = new CountDownLatch(1);
+        final CompletableFuture<String> done = new CompletableFuture<>();
+        final CompletableFuture<String> later = new CompletableFuture<>();
+        final BlockingQueue<List<String>> queue = new LinkedBlockingQueue<>();
+        final PropertyChangeSupport beans = new PropertyChangeSupport("node");
+        volatile List<String> kept = List.of();
+        volatile boolean finished;
 
-        private Node() {}
+        static Scene of(String key) {
+            return ALL.computeIfAbsent(key, _ -> new Scene());
+        }
+
+        String goAndAwait() {
+            go.countDown();
+            return done.join();
+        }
     }
 
     static final class Crowd {
-        /** Too large to walk in a call. */
-        static final Registry ALL = new Registry(300_000);
+        static final Map<Integer, List<String>> LISTS = new HashMap<>();
+
+        static {
+            IntStream.range(0, 300_000).forEach(i -> LISTS.put(i, new ArrayList<>()));
+        }
 
         private Crowd() {}
-    }
-
-    static final class Mailbox {
-        private final Queue<Job> jobs = new ArrayDeque<>();
-
-        synchronized void put(Job job) {
-            jobs.add(job);
-            notifyAll();
-        }
-
-        synchronized Job take() throws InterruptedException {
-            while (jobs.isEmpty()) {
-                wait();
-            }
-            return jobs.remove();
-        }
-    }
-
-    static final class Registry {
-        private final Map<String, List<String>> lists = new HashMap<>();
-
-        Registry(int size) {
-            IntStream.range(0, size).forEach(i -> lists.put("" + i, new ArrayList<>()));
-        }
-
-        synchronized void keep(List<String> list) {
-            lists.put("kept", list);
-        }
-
-        List<String> find(String key) {
-            return lists.get(key);
-        }
-
-        synchronized List<String> remove() {
-            return lists.remove("kept");
-        }
     }
 
     record Adder(List<String> to) implements Consumer<String> {
@@ -109,73 +79,81 @@ class EscapeTest {
         private final List<String> lines = new ArrayList<>();
         private List<String> adopted = List.of();
         private int count;
+        private Object spoiler;
 
+        private Scene scene() {
+            return Scene.of(Weft.keyOf(this));
+        }
+
+        /** The worker takes it at once, so no static has it when the call returns. */
         void toAQueue() throws InterruptedException {
-            Job job = new Job(lines, new CountDownLatch(1));
-            Node.QUEUE.put(job);
-            job.taken().await();
-        }
-
-        void toAMailbox() throws InterruptedException {
-            Job job = new Job(lines, new CountDownLatch(1));
-            Node.MAILBOX.put(job);
-            job.taken().await();
-        }
-
-        void toARegistry() {
-            Node.REGISTRY.keep(lines);
-        }
-
-        void toACrowd() {
-            Crowd.ALL.keep(lines);
+            scene().queue.put(lines);
+            scene().taken.await();
         }
 
         void toABeanListener() {
             List<String> alias = lines;
-            Node.BEANS.addPropertyChangeListener(_ -> alias.add("line"));
+            scene().beans.addPropertyChangeListener(_ -> alias.add("line"));
         }
 
         void fire() {
-            Node.BEANS.firePropertyChange("level", 1, 2);
-        }
-
-        void fromACrowd() {
-            adopted = Crowd.ALL.find("7");
+            scene().beans.firePropertyChange("level", 1, 2);
         }
 
         /** The calls before the one that takes a list look no different. */
-        void maybeFromACrowd(boolean takes) {
-            List<String> found = Crowd.ALL.find("7");
+        void maybeFromACrowd(int index, boolean takes) {
+            List<String> found = Crowd.LISTS.get(index);
             adopted = takes ? found : new ArrayList<>(found);
         }
 
-        synchronized void addAndStay(Box pause) throws InterruptedException {
-            lines.add("held");
-            pause.awaitCount(pause.add(1) + 1);
+        void keepANewList() {
+            adopted = new ArrayList<>(List.of("first"));
+            scene().kept = adopted;
+        }
+
+        /** The release is refused, which puts a copy of the saved list in the field. */
+        synchronized void changeAndBeUndone() {
+            adopted.add("undone");
+            spoiler = new Thread("unsavable");
+        }
+
+        void addThroughTheStatic() {
+            scene().kept.add("line");
         }
 
         void toACallback() {
-            var _ = Node.LATER.thenAccept(new Adder(lines));
+            var _ = scene().later.thenAccept(new Adder(lines));
         }
 
-        void toATaskThatNeverEnds() {
+        void toATaskThatNeverEnds(String signal) {
             List<String> alias = lines;
-            work(() -> serve(new Job(alias, new CountDownLatch(1))));
+            Scene scene = scene();
+            work(() -> {
+                scene.go.await();
+                alias.add("line");
+                switch (signal) {
+                    case "future" -> scene.done.complete("");
+                    case "flag" -> scene.finished = true;
+                    default -> Files.createFile(Path.of(signal));
+                }
+                return null;
+            });
         }
 
         void startALambdaThatNeverEnds() {
+            Scene scene = scene();
             Thread.ofPlatform().daemon().start(() -> {
-                while (Node.GO.getCount() > 0) {
+                while (scene.go.getCount() > 0) {
                     Thread.onSpinWait();
                 }
                 count++;
-                Node.DONE.complete(true);
+                scene.done.complete("");
                 new CompletableFuture<>().join();
             });
         }
 
         String read() {
-            return (adopted.isEmpty() ? lines : adopted) + " " + count;
+            return (adopted.isEmpty() ? lines : adopted) + " " + count + (spoiler == null ? "" : " spoilt");
         }
     }
 
@@ -198,15 +176,8 @@ class EscapeTest {
         return true;
     }
 
-    private static boolean serve(Job job) throws InterruptedException {
-        job.taken().countDown();
-        Node.GO.await();
-        job.lines().add("line");
-        return Node.DONE.complete(true);
-    }
-
-    private void beside(Box.Code<?> code) throws Exception {
-        Weft.get(Box.class, key).call(code);
+    private <T> T beside(Box.Code<T> code) throws Exception {
+        return Weft.get(Box.class, key).call(code);
     }
 
     /** Halts the node as soon as the code has returned there. */
@@ -225,38 +196,104 @@ class EscapeTest {
         assertThat(retrying(log()::read)).isEqualTo(expected);
     }
 
-    private static boolean goAndAwaitTheFuture() {
-        Node.GO.countDown();
-        return Node.DONE.join();
-    }
-
-    @Test
-    void aWorkerTakesItFromAStaticQueue() throws Exception {
-        beside(() -> work(() -> serve(Node.QUEUE.take())));
-        log().toAQueue();
-        assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[line] 0");
-    }
-
-    @Test
-    void aWorkerTakesItFromAQueueUnderALock() throws Exception {
-        beside(() -> work(() -> serve(Node.MAILBOX.take())));
-        log().toAMailbox();
-        assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[line] 0");
-    }
-
-    @Test
-    void aWorkerTakesItFromALargeStaticAndSetsAFlag() throws Exception {
+    /** A thread that the log did not start gets a list, waits for the word, and adds to it. */
+    private void assertAStrangerIsRefused(Box.Code<List<String>> source, Box.Code<?> escape, String expected)
+            throws Exception {
+        String name = key;
         beside(() -> work(() -> {
-            Node.GO.await();
-            Crowd.ALL.remove().add("line");
-            Node.finished = true;
-            return null;
+            Scene scene = Scene.of(name);
+            List<String> list = source.run();
+            scene.taken.countDown();
+            scene.go.await();
+            try {
+                list.add("line");
+                return scene.done.complete("added");
+            } catch (RefusedError refused) {
+                return scene.done.complete(list + " " + refused.getMessage());
+            }
         }));
-        log().toACrowd();
+        escape.run();
+        assertThat(beside(() -> Scene.of(name).goAndAwait())).contains(expected, "Log", "method of the object");
+        assertThat(log().read()).doesNotContain("line");
+    }
+
+    @Test
+    void aWorkerThatTookItFromAStaticQueueIsRefused() throws Exception {
+        String name = key;
+        assertAStrangerIsRefused(
+                () -> Scene.of(name).queue.take(),
+                () -> {
+                    log().toAQueue();
+                    return null;
+                },
+                "[] A java.util.ArrayList may not be changed here: it is in Log.lines");
+    }
+
+    @Test
+    void soIsOneThatHadWhatALaterCallTookFromALargeStatic() throws Exception {
+        log().maybeFromACrowd(7, false);
+        assertAStrangerIsRefused(
+                () -> Crowd.LISTS.get(7),
+                () -> {
+                    log().maybeFromACrowd(7, true);
+                    return null;
+                },
+                "Log.adopted");
+    }
+
+    @Test
+    void soIsOneWhosePartAnUndoingHasReplaced() throws Exception {
+        String name = key;
+        log().keepANewList();
+        assertAStrangerIsRefused(
+                () -> Scene.of(name).kept,
+                () -> assertThatThrownBy(log()::changeAndBeUndone).isInstanceOf(RefusedError.class),
+                "");
+        try {
+            log().addThroughTheStatic();
+            assertThat(log().read()).as("the list was refilled in place").isEqualTo("[first, line] 0");
+        } catch (RefusedError refused) {
+            assertThat(refused).hasMessageContaining("writes undone");
+            assertThat(log().read()).isEqualTo("[first] 0");
+        }
+    }
+
+    @Test
+    void soIsACallOfAnotherObject() {
+        log().maybeFromACrowd(8, true);
+        assertThatThrownBy(() -> beside(() -> Crowd.LISTS.get(8).add("line")))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Log.adopted");
+        assertThat(log().read()).isEqualTo("[] 0");
+    }
+
+    @Test
+    void aFutureRunsACallbackObject() throws Exception {
+        String name = key;
+        log().toACallback();
+        beside(() -> work(() -> {
+            Scene scene = Scene.of(name);
+            scene.go.await();
+            return scene.later.complete("line") && scene.done.complete("");
+        }));
+        assertOutlivesAHaltAfter(() -> Scene.of(name).goAndAwait(), "[line] 0");
+    }
+
+    @Test
+    void aTaskGoesOnAfterItsSignal() throws Exception {
+        String name = key;
+        log().toATaskThatNeverEnds("future");
+        assertOutlivesAHaltAfter(() -> Scene.of(name).goAndAwait(), "[line] 0");
+    }
+
+    @Test
+    void aTaskSetsAFlag() throws Exception {
+        String name = key;
+        log().toATaskThatNeverEnds("flag");
         assertOutlivesAHaltAfter(
                 () -> {
-                    Node.GO.countDown();
-                    while (!Node.finished) {
+                    Scene.of(name).go.countDown();
+                    while (!Scene.of(name).finished) {
                         Thread.onSpinWait();
                     }
                     return null;
@@ -265,17 +302,13 @@ class EscapeTest {
     }
 
     @Test
-    void aWorkerWritesAFile() throws Exception {
+    void aTaskWritesAFile() throws Exception {
+        String name = key;
         String file = Files.createTempDirectory("escape").resolve("done").toString();
-        beside(() -> work(() -> {
-            Node.GO.await();
-            Node.REGISTRY.remove().add("line");
-            return Files.createFile(Path.of(file));
-        }));
-        log().toARegistry();
+        log().toATaskThatNeverEnds(file);
         assertOutlivesAHaltAfter(
                 () -> {
-                    Node.GO.countDown();
+                    Scene.of(name).go.countDown();
                     while (!Files.deleteIfExists(Path.of(file))) {
                         Thread.onSpinWait();
                     }
@@ -285,33 +318,10 @@ class EscapeTest {
     }
 
     @Test
-    void aCallTakesItOutOfAStatic() throws Exception {
-        Box box = Weft.get(Box.class, key);
-        log().toARegistry();
-        assertOutlivesAHaltAfter(
-                () -> Weft.get(Box.class, Weft.keyOf(box) + "2")
-                        .call(() -> Node.REGISTRY.remove().add("line")),
-                "[line] 0");
-    }
-
-    @Test
-    void aFutureRunsACallbackObject() throws Exception {
-        log().toACallback();
-        beside(() -> work(
-                () -> Node.GO.await(1, TimeUnit.HOURS) && Node.LATER.complete("line") && Node.DONE.complete(true)));
-        assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[line] 0");
-    }
-
-    @Test
-    void aTaskGoesOnAfterItsSignal() throws Exception {
-        log().toATaskThatNeverEnds();
-        assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[line] 0");
-    }
-
-    @Test
     void aLambdaOfTheObjectGoesOnAfterItsSignal() throws Exception {
+        String name = key;
         log().startALambdaThatNeverEnds();
-        assertOutlivesAHaltAfter(EscapeTest::goAndAwaitTheFuture, "[] 1");
+        assertOutlivesAHaltAfter(() -> Scene.of(name).goAndAwait(), "[] 1");
     }
 
     @Test
@@ -324,76 +334,5 @@ class EscapeTest {
                     return null;
                 },
                 "[line] 0");
-    }
-
-    @Test
-    void aCallChangesWhatTheObjectTookFromALargeStatic() throws Exception {
-        Log log = log();
-        Box other = Weft.get(Box.class, key + "2");
-        assertOutlivesAHaltAfter(
-                () -> {
-                    log.fromACrowd();
-                    return other.call(() -> Crowd.ALL.find("7").add("line"));
-                },
-                "[line] 0");
-    }
-
-    @Test
-    void aCallChangesWhatALaterCallTookFromALargeStatic() throws Exception {
-        Log log = log();
-        Box other = Weft.get(Box.class, key + "2");
-        log.maybeFromACrowd(false);
-        assertOutlivesAHaltAfter(
-                () -> {
-                    log.maybeFromACrowd(true);
-                    return other.call(() -> Crowd.ALL.find("7").add("line"));
-                },
-                "[line] 0");
-    }
-
-    @Test
-    void aWorkerChangesWhatALaterCallTookFromALargeStatic() throws Exception {
-        Log log = log();
-        beside(() -> work(() -> {
-            Node.GO.await();
-            Crowd.ALL.find("7").add("line");
-            return Node.DONE.complete(true);
-        }));
-        log.maybeFromACrowd(false);
-        assertOutlivesAHaltAfter(
-                () -> {
-                    log.maybeFromACrowd(true);
-                    return goAndAwaitTheFuture();
-                },
-                "[line] 0");
-    }
-
-    @Test
-    void aHolderOfAnEscapedPartDelaysNoOtherThreadsSignal() throws Exception {
-        Log log = log();
-        Box box = Weft.get(Box.class, key);
-        Box pause = Box.fresh();
-        log.toARegistry();
-        box.call(EscapeTest::timeASignal);
-        for (int hold = 0; hold < 3; hold++) {
-            LogicalThread<?> holder = Weft.start(() -> {
-                log.addAndStay(pause);
-                return null;
-            });
-            pause.awaitCount(2 * hold + 1);
-            assertThat(box.call(EscapeTest::timeASignal)).isLessThan(Promises.INTERRUPT_LIMIT);
-            pause.add(1);
-            holder.join();
-        }
-        Faults.kill(box.node());
-        assertThat(retrying(log::read)).isEqualTo("[held, held, held] 0");
-    }
-
-    private static Duration timeASignal() {
-        long start = System.nanoTime();
-        CompletableFuture<Boolean> done = new CompletableFuture<>();
-        work(() -> done.complete(true));
-        done.join();
-        return Promises.since(start);
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.tests.differential;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.tests.differential.programs.Barrier;
 import dev.weft.tests.differential.programs.Constructors;
 import dev.weft.tests.differential.programs.Copies;
 import dev.weft.tests.differential.programs.Escapes;
@@ -52,6 +53,7 @@ public final class Rounds {
             Constructors.class,
             Subclasses.class,
             Escapes.class,
+            Barrier.class,
             Locks.class,
             State.class,
             Habits.class,

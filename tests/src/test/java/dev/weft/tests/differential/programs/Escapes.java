@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Timer;
 import java.util.TimerTask;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,15 +33,18 @@ public final class Escapes {
     private static final Timer TIMER = new Timer(true);
     private static final Map<String, Callable<?>> JOINS = new ConcurrentHashMap<>();
     private static final Map<String, List<Integer>> CACHE = new ConcurrentHashMap<>();
+    private static final BlockingQueue<List<Integer>> BATCHES = new LinkedBlockingQueue<>();
+    private static final BlockingQueue<List<Integer>> EMPTIED = new LinkedBlockingQueue<>();
     private static final List<Integer> SCRATCH = new ArrayList<>();
     private static final List<Integer> DEFAULTS = List.of(1, 2);
     private static volatile List<Integer> latest = List.of();
+    private static volatile List<Integer> defaults = List.of();
 
     private Escapes() {}
 
     static final class Gauge {
         int level;
-        private String cachedLabel;
+        private transient String cachedLabel;
 
         String label() {
             if (cachedLabel == null) {
@@ -153,13 +157,6 @@ public final class Escapes {
         @SuppressWarnings("unchecked")
         synchronized void append(String key) {
             ((List<Integer>) Registry.recall(key)).add(7);
-        }
-
-        /** The other thread compares all escaped parts before it signals. */
-        void appendBesideABystander(String key) {
-            append(key);
-            CompletableFuture.runAsync(() -> new CountDownLatch(1).countDown(), POOL)
-                    .join();
         }
 
         synchronized void adopt(String name) {
@@ -282,6 +279,7 @@ public final class Escapes {
         });
     }
 
+    @Differs({"RefusedError", "Gauge", "Meter.gauges", "method of the object"})
     public static Object anotherObjectChangesANestedPartThroughASingleton(Run run) throws Exception {
         String key = run.key(0);
         return before(run, () -> {
@@ -290,6 +288,7 @@ public final class Escapes {
         });
     }
 
+    @Differs({"RefusedError", "Gauge", "Meter.gauges", "method of the object"})
     public static Object aPartGoesThroughAThreadLocal(Run run) throws Exception {
         Meter meter = run.get(Meter.class);
         return before(
@@ -300,6 +299,7 @@ public final class Escapes {
                 }));
     }
 
+    @Differs({"RefusedError", "Gauge", "Meter.preset", "method of the object"})
     public static Object aStaticsObjectBecomesState(Run run) throws Exception {
         String name = run.key(0) + run.round();
         return before(run, () -> {
@@ -315,7 +315,7 @@ public final class Escapes {
         return run.get(Meter.class, 3).label() + run.get(Meter.class, 3);
     }
 
-    @Differs({"RefusedError", "Gauge", "Registry.PRESETS", "Give each a copy"})
+    @Differs({"RefusedError", "Gauge", "Meter", "Give each a copy"})
     public static Object twoObjectsShareWhatChanges(Run run) {
         run.get(Meter.class, 0).adopt("turned" + run.round());
         run.get(Meter.class, 3).adopt("turned" + run.round());
@@ -324,17 +324,10 @@ public final class Escapes {
     }
 
     /** A thread that ends with a lock has the object loaded afresh, as a move would. */
-    @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "loaded afresh"})
+    @Differs({"RefusedError", "Meter", "loaded afresh"})
     public static Object aPartOutlivesItsBody(Run run) throws Exception {
         registerAndReload(run);
-        run.get(Meter.class, 3).append(run.key(0));
-        return "changed";
-    }
-
-    @Differs({"RefusedError", "Meter", "Registry.BY_KEY", "loaded afresh"})
-    public static Object aBystanderSeesSuchAChangeFirst(Run run) throws Exception {
-        registerAndReload(run);
-        run.get(Meter.class, 3).appendBesideABystander(run.key(0));
+        run.fresh(Meter.class, 0).append(run.key(0));
         return "changed";
     }
 
@@ -351,6 +344,50 @@ public final class Escapes {
         } catch (ThreadFailedError e) {
             return false;
         }
+    }
+
+    enum Drawer {
+        TOP;
+
+        private Object kept;
+    }
+
+    @Shared
+    static class Clerk {
+        private final List<Integer> pending = new ArrayList<>();
+        private List<Integer> batch = new ArrayList<>(List.of(1));
+
+        /** Names no static. */
+        void file(Drawer drawer) {
+            drawer.kept = pending;
+        }
+
+        /** A thread that the object did not start empties the batch while the call is still running. */
+        synchronized String handOver() throws InterruptedException {
+            List<Integer> full = batch;
+            batch = new ArrayList<>(List.of(1));
+            BATCHES.put(full);
+            return EMPTIED.take() + " " + batch;
+        }
+    }
+
+    @Differs({"RefusedError", "Clerk.pending"})
+    public static Object aPartGoesThroughAnEnumConstant(Run run) throws Exception {
+        run.get(Clerk.class).file(Drawer.TOP);
+        return run.box(0).call(() -> {
+            ((List<?>) Drawer.TOP.kept).clear();
+            return "changed";
+        });
+    }
+
+    public static Object aPartThatHasJustLeftTheStateIsHandedOver(Run run) throws Exception {
+        LogicalThread<?> worker = run.box(0)
+                .call(() -> Weft.start(() -> {
+                    List<Integer> full = BATCHES.take();
+                    full.clear();
+                    return EMPTIED.add(full);
+                }));
+        return run.get(Clerk.class).handOver() + worker.join();
     }
 
     public static Object aTaskDeletesItsObject(Run run) throws Exception {
@@ -406,6 +443,7 @@ public final class Escapes {
         return run.get(Meter.class).withdraw();
     }
 
+    @Differs({"RefusedError", "Gauge", "Meter.gauges", "method of the object"})
     public static Object aPartInALargeRegistry(Run run) throws Exception {
         String key = run.key(0);
         return before(run, () -> {
@@ -481,8 +519,8 @@ public final class Escapes {
             }
             CACHE.put("copy", kept);
             items = DEFAULTS;
-            latest = items;
-            return kept + " " + items + (latest != null);
+            defaults = items;
+            return kept + " " + items + (defaults != null);
         }
     }
 
@@ -550,21 +588,21 @@ public final class Escapes {
         return run.get(Prefilled.class).items();
     }
 
-    @Differs({"RefusedError", "Lender.items", "Escapes.latest", "copy"})
-    public static Object aListInAStatic(Run run) {
+    @Differs({"RefusedError", "Lender.items", "copy"})
+    public static Object aListInAStatic(Run run) throws Exception {
         run.get(Lender.class).toAStatic();
-        return "kept";
+        return run.box(0).call(() -> latest.add(1));
     }
 
-    @Differs({"RefusedError", "Lender.items", "Escapes.CACHE", "copy"})
-    public static Object aListInAStaticMap(Run run) {
+    @Differs({"RefusedError", "Lender.items", "copy"})
+    public static Object aListInAStaticMap(Run run) throws Exception {
         run.get(Lender.class).toAStaticMap();
-        return "kept";
+        return run.box(0).call(() -> CACHE.get("items").add(1));
     }
 
-    @Differs({"RefusedError", "Borrower.items", "Escapes.SCRATCH", "copy"})
-    public static Object aStaticListInAField(Run run) {
-        return run.get(Borrower.class).size();
+    @Differs({"RefusedError", "Borrower", "copy"})
+    public static Object aStaticListInAField(Run run) throws Exception {
+        return run.fresh(Borrower.class, 0).size() + " " + run.box(0).call(() -> SCRATCH.add(1));
     }
 
     public static Object copiesAndConstantsMayBeInStatics(Run run) {

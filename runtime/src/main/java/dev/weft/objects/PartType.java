@@ -1,0 +1,123 @@
+package dev.weft.objects;
+
+import dev.weft.values.Fields;
+import dev.weft.values.Reachable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.Buffer;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Parts} knows of one class. */
+final class PartType {
+    private static final ClassValue<PartType> TYPES = new ClassValue<>() {
+        @Override
+        protected PartType computeValue(Class<?> type) {
+            return new PartType(type);
+        }
+    };
+
+    /** Classes whose objects need no look-up, each in the slot of its hash. It spares most stores the ClassValue. */
+    private static final @Nullable Class<?>[] IGNORED = new Class<?>[1 << 12];
+
+    /** Whether an object of it can be changed in itself, and not only through what it holds. */
+    final boolean isChangeable;
+
+    /** Whether it is one of the JDK's collections that throw at any attempt to change them. */
+    final boolean isReadOnly;
+
+    /** For a view, an iterator or a wrapper of the JDK's: the objects that a change to it goes to. */
+    final List<Function<Object, @Nullable Object>> backings;
+
+    /** Whether an object of it has ever been claimed. */
+    private volatile boolean claimed;
+
+    private final Class<?> type;
+
+    private PartType(Class<?> type) {
+        this.type = type;
+        List<Field> fields = fields(type);
+        isReadOnly = Immutables.isReadOnlyCollection(type) && !Iterator.class.isAssignableFrom(type);
+        isChangeable = type.isArray()
+                || (!isReadOnly && fields.stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
+        backings = fields.stream()
+                .filter(PartType::isBacking)
+                .map(Reachable::getter)
+                .toList();
+    }
+
+    static PartType of(Object value) {
+        return TYPES.get(value.getClass());
+    }
+
+    /** A true answer is final for now; a false one needs {@link #mayBeClaimed}. */
+    static boolean isIgnored(Object value) {
+        Class<?> type = value.getClass();
+        return IGNORED[slot(type)] == type;
+    }
+
+    boolean mayBeClaimed() {
+        if (!claimed && (isReadOnly || backings.isEmpty()) && IGNORED[slot(type)] == null) {
+            synchronized (this) {
+                IGNORED[slot(type)] = claimed ? null : type;
+            }
+        }
+        return claimed;
+    }
+
+    /** Comes before an object of this class is claimed. */
+    void claiming() {
+        if (!claimed) {
+            synchronized (this) {
+                IGNORED[slot(type)] = null;
+                claimed = true;
+            }
+        }
+    }
+
+    /** Whether {@code get} or {@code next} changes the value. */
+    static boolean isChangedByReads(Object value) {
+        return value instanceof Iterator
+                || (value instanceof LinkedHashMap && Boolean.TRUE.equals(AccessOrder.GETTER.apply(value)));
+    }
+
+    private static int slot(Class<?> type) {
+        return System.identityHashCode(type) & (IGNORED.length - 1);
+    }
+
+    private static List<Field> fields(Class<?> type) {
+        try {
+            return Fields.of(type);
+        } catch (NoClassDefFoundError _) {
+            return List.of(); // it names a missing class, so it cannot be saved
+        }
+    }
+
+    /** A view never changes what it shows, so the field is final. Other collections keep their arrays to themselves. */
+    private static boolean isBacking(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        if (owner.getClassLoader() != null || !Modifier.isFinal(field.getModifiers())) {
+            return false;
+        }
+        return field.getType().isArray()
+                ? Buffer.class.isAssignableFrom(owner)
+                        || owner.getName().equals("java.util.Arrays$ArrayList")
+                        || owner.getName().matches("java\\.util\\.concurrent\\.atomic\\.Atomic\\w+Array")
+                : Stream.of(Collection.class, Map.class, Iterator.class, Map.Entry.class, Buffer.class)
+                        .anyMatch(container -> container.isAssignableFrom(field.getType()));
+    }
+
+    private static final class AccessOrder {
+        static final Function<Object, @Nullable Object> GETTER = Fields.of(LinkedHashMap.class).stream()
+                .filter(field -> field.getName().equals("accessOrder"))
+                .map(Reachable::getter)
+                .findFirst()
+                .orElseThrow();
+    }
+}

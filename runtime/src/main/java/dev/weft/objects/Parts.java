@@ -1,0 +1,339 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.objects.Claims.Claim;
+import dev.weft.thread.Frame;
+import dev.weft.values.Fields;
+import dev.weft.values.Reachable;
+import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write barrier. A <em>part</em> is a changeable object in a body's state. Only that body's frames and tasks may
+ * change it, and they save it; anyone else is refused. Nothing ever looks for the statics or threads that hold a part.
+ *
+ * <p>Why no write is lost:
+ *
+ * <ol>
+ *   <li>A part can meet outside code only once a frame of its body has been exposed or has given out a task. The body's
+ *       parts are claimed before that step, and again before each later save reads them. So each saved part that
+ *       outside code can hold has a claim.
+ *   <li>Woven code looks for a claim before each change, and again after it if it found none. If neither look finds one,
+ *       the change came before the claim, and so before the save that first has the part.
+ *   <li>A change by the owner marks the fields that lead to the part, so it is saved as any other write.
+ *   <li>A claim outlasts its body and an undoing, so a change to the object that was left behind is refused. It ends only
+ *       when the owner is deleted, or has been saved whole without the part.
+ * </ol>
+ */
+final class Parts {
+    /** Whether anything is claimed in this process. Woven code asks first. */
+    static boolean any;
+
+    /** Whether any claimed part is one that {@link PartType#isChangedByReads}. */
+    static boolean anyChangedByReads;
+
+    private static final Claims CLAIMS = new Claims();
+
+    /** A saved field of a shared class that may hold parts. */
+    private record Root(Field field, long mask, Function<Object, @Nullable Object> getter) {}
+
+    private static final ClassValue<List<Root>> ROOTS = new ClassValue<>() {
+        @Override
+        protected List<Root> computeValue(Class<?> type) {
+            return Fields.of(type).stream()
+                    .filter(field -> !Modifier.isTransient(field.getModifiers())
+                            && !field.getType().isPrimitive()
+                            && !Immutables.isJdkValue(field.getType().getName()))
+                    .map(field -> new Root(field, 1L << SharedType.bit(field), Reachable.getter(field)))
+                    .toList();
+        }
+    };
+
+    /** One body between two undoings, or one constant of a shared class. Walks run under its monitor. */
+    static final class Owner {
+        /** A shared object's ref, or a constant's field. */
+        private final Object name;
+
+        /** Empty once the body has left the heap or been undone, and for a constant. */
+        private final WeakReference<@Nullable Identity> identity;
+
+        private volatile long walks;
+
+        /** Claims that no walk from this one on has met are over. */
+        private volatile long oldestWalk;
+
+        private Owner(Object name, @Nullable Identity identity) {
+            this.name = name;
+            this.identity = new WeakReference<>(identity);
+        }
+    }
+
+    private Parts() {}
+
+    // Claiming
+
+    /** Comes before the body's code may reach anything outside it. */
+    static void watch(Identity identity) {
+        if (!identity.type.hasParts) {
+            return;
+        }
+        Owner owner = identity.owner;
+        if (owner == null) {
+            synchronized (identity) {
+                owner = Objects.requireNonNullElseGet(identity.owner, () -> new Owner(identity.ref, identity));
+                identity.owner = owner;
+            }
+        }
+        if (owner.walks == 0 && !identity.constructing) {
+            claimAll(identity, owner, null);
+        }
+    }
+
+    /** Comes before any save of the body. Returns what to tell {@link #savedWhole}. */
+    static long saving(Identity identity) {
+        Owner owner = identity.owner;
+        return owner == null ? 0 : claimAll(identity, owner, null);
+    }
+
+    /** The saved state now has only the parts that this walk met. */
+    static void savedWhole(Identity identity, long walk) {
+        Owner owner = identity.owner;
+        if (owner != null && walk > owner.oldestWalk) {
+            owner.oldestWalk = walk;
+        }
+    }
+
+    /** The body has been put back to a save. Nobody may change the parts that were replaced. */
+    static void undone(Identity identity) {
+        Owner before = identity.owner;
+        if (before != null) {
+            Owner owner = new Owner(identity.ref, identity);
+            claimAll(identity, owner, before);
+            identity.owner = owner;
+            before.identity.clear();
+        }
+    }
+
+    static void deleted(Identity identity) {
+        savedWhole(identity, Long.MAX_VALUE);
+    }
+
+    /** Nobody may change the value of this constant. */
+    static void freeze(Field constant, @Nullable Object value) {
+        new Walk(new Owner(constant, null), 0, null).claimFrom(value, 0);
+    }
+
+    private static long claimAll(Identity identity, Owner owner, @Nullable Owner before) {
+        Object body = Objects.requireNonNull(identity.body);
+        synchronized (owner) {
+            Walk walk = new Walk(owner, owner.walks + 1, before);
+            for (Root root : ROOTS.get(body.getClass())) {
+                walk.claimFrom(root.getter.apply(body), root.mask);
+            }
+            owner.walks = walk.number;
+            return walk.number;
+        }
+    }
+
+    /** One pass over an owner's parts. Each is claimed before its fields are read, so none can be added unseen. */
+    private static final class Walk {
+        private final Owner owner;
+        private final long number;
+        private final @Nullable Owner before;
+
+        /** The last other owner that was met, and what it holds now. */
+        private @Nullable Owner other;
+
+        private Set<Object> others = Set.of();
+
+        Walk(Owner owner, long number, @Nullable Owner before) {
+            this.owner = owner;
+            this.number = number;
+            this.before = before;
+        }
+
+        void claimFrom(@Nullable Object root, long mask) {
+            Reachable.walk(root, value -> {
+                if (Immutables.isAtom(value)) {
+                    return false;
+                }
+                PartType type = PartType.of(value);
+                if (type.isChangeable && !(value.getClass().isArray() && Array.getLength(value) == 0)) {
+                    claim(value, type, mask);
+                }
+                return true;
+            });
+        }
+
+        private void claim(Object part, PartType type, long mask) {
+            Claim claim = CLAIMS.get(part);
+            if (claim == null) {
+                any = true;
+                if (PartType.isChangedByReads(part)) {
+                    anyChangedByReads = true;
+                }
+                type.claiming();
+                claim = CLAIMS.add(part, owner, number, mask);
+            }
+            if (claim.rival != null) {
+                return;
+            }
+            synchronized (claim) {
+                Owner last = claim.owner;
+                if (last == owner || last == before || !isHeld(claim, part)) {
+                    claim.fields = last == owner && claim.walk == number ? claim.fields | mask : mask;
+                    claim.walk = number;
+                    claim.owner = owner;
+                } else if (claim.rival == null) {
+                    claim.rival = owner;
+                }
+            }
+        }
+
+        private boolean isHeld(Claim claim, Object part) {
+            Owner last = claim.owner;
+            Identity identity = last.identity.get();
+            if (claim.walk < last.oldestWalk || identity == null) {
+                return claim.walk >= last.oldestWalk;
+            }
+            if (other != last) {
+                other = last;
+                others = partsNow(identity);
+            }
+            return others.contains(part);
+        }
+    }
+
+    private static Set<Object> partsNow(Identity identity) {
+        Object body = Objects.requireNonNull(identity.body);
+        Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Root root : ROOTS.get(body.getClass())) {
+            Reachable.walk(root.getter.apply(body), value -> !Immutables.isAtom(value) && parts.add(value));
+        }
+        return parts;
+    }
+
+    // Checking
+
+    /** Comes before a change. Returns whether the calling thread has taken it on, so that it needs no second look. */
+    static boolean changing(Object target) {
+        PartType type = PartType.of(target);
+        Claim claim = type.mayBeClaimed() ? CLAIMS.get(target) : null;
+        if (claim != null && admit(claim, target)) {
+            return true;
+        }
+        boolean admitted = false;
+        for (int i = 0; !type.isReadOnly && i < type.backings.size(); i++) {
+            Object backing = type.backings.get(i).apply(target);
+            admitted |= backing != null && backing != target && changing(backing);
+        }
+        return admitted;
+    }
+
+    /** The second look. The fence keeps it from passing the change. */
+    static void changed(Object target) {
+        VarHandle.fullFence();
+        changing(target);
+    }
+
+    /** Comes before a read that changes some objects. */
+    static void reading(Object target) {
+        if (PartType.isChangedByReads(target)) {
+            Claim claim = CLAIMS.get(target);
+            if (claim != null) {
+                admit(claim, target);
+            }
+        } else if (target instanceof Map) {
+            for (var getter : PartType.of(target).backings) {
+                if (getter.apply(target) instanceof Map<?, ?> backing) {
+                    reading(backing);
+                }
+            }
+        }
+    }
+
+    static boolean isClaimed(Object value) {
+        return any && CLAIMS.get(value) != null;
+    }
+
+    /** False if the object is no longer a part. */
+    private static boolean admit(Claim claim, Object part) {
+        Owner owner = claim.owner;
+        Owner rival = claim.rival;
+        Identity identity = owner.identity.get();
+        if (rival == null) {
+            if (claim.walk < owner.oldestWalk) {
+                return false;
+            }
+            if (identity != null) {
+                Frame frame = Hooks.frameIn(identity);
+                if (frame != null) {
+                    mark(frame, claim.fields);
+                    return true;
+                }
+                if (Tasks.changing(identity, claim.fields)) {
+                    return true;
+                }
+                // A running call may have taken it out of the state to hand it over.
+                if (!partsNow(identity).contains(part)) {
+                    return false;
+                }
+            }
+        }
+        if (isInCodec()) {
+            return true;
+        }
+        throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));
+    }
+
+    private static void mark(Frame frame, long fields) {
+        frame.reached |= fields;
+        Hooks.handling(frame, fields);
+    }
+
+    /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. */
+    private static boolean isInCodec() {
+        String codec = Reachable.class.getPackageName() + ".";
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec)));
+    }
+
+    private static String refusal(
+            Object part, Owner owner, @Nullable Owner rival, @Nullable Identity live, long fields) {
+        if ((rival != null && rival.name instanceof Field ? rival.name : owner.name) instanceof Field constant) {
+            return "The shared class " + constant.getDeclaringClass().getName() + " is refused: "
+                    + Statics.mutable(constant.getName());
+        }
+        String what = "A " + part.getClass().getTypeName() + " may not be changed here: ";
+        if (rival != null && !rival.name.equals(owner.name)) {
+            return what + "both " + owner.name + " and " + rival.name + " have it in their state, as after taking it"
+                    + " from a static. Each saves a copy of its own, so they would drift apart. Give each a copy, keep the"
+                    + " value in a shared object, or make the field transient if it is only a cache.";
+        }
+        Frame frame = ObjectSpace.frame();
+        if (rival != null || live == null || (frame != null && frame.ref().equals(owner.name))) {
+            return what + "it was in the state of " + owner.name + ", which has since moved, been loaded afresh or had"
+                    + " writes undone, so the change could not be saved. Give statics and other threads a copy, and make"
+                    + " the change in a method of the object.";
+        }
+        String field = ROOTS.get(live.type.type).stream()
+                .filter(root -> (root.mask & fields) != 0)
+                .map(root -> live.type.type.getSimpleName() + "." + root.field.getName())
+                .findFirst()
+                .orElse("a field");
+        return what + "it is in " + field + " of " + owner.name + ", and this thread is neither in that object nor one"
+                + " of its tasks, so the change would not be saved. Give statics and other threads a copy, and make the"
+                + " change in a method of the object.";
+    }
+}

@@ -1,0 +1,319 @@
+package dev.weft.weave;
+
+import dev.weft.weave.ClassInfo.FieldInfo;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Weaves the write barrier of {@code objects.Parts} around each instruction that may change an object: a store into a
+ * field or an array, and a call that {@link JdkEffects} names. One hook comes before, and gives what {@code changed}
+ * must look at afterwards.
+ *
+ * <p>A tight loop looks at an object only before its first store there and after its last, so that the JIT can still
+ * keep the loop free of calls.
+ */
+final class ChangeSites {
+    private static final String CHANGING = "changing";
+    private static final String READING = "reading";
+
+    /** An operand of a call, -1 being the receiver, and its hook. */
+    private record Operand(int index, String hook) {}
+
+    /** A store in a tight loop. {@code source} is the local that has its target throughout, or -1. */
+    private record InLoop(int last, int source) {}
+
+    private final MethodWeaver site;
+    private final Map<Operands.Value, Integer> producers = new IdentityHashMap<>();
+    private final Map<Integer, InLoop> inLoops = new HashMap<>();
+    private final Map<Integer, List<InLoop>> loopEntries = new HashMap<>();
+    private final Map<Integer, List<InLoop>> loopExits = new HashMap<>();
+    private final Map<TypeKind, Integer> spares = new HashMap<>();
+
+    /** What is left to do after the instruction in hand: for the value on the stack, and for these locals. */
+    private boolean onStack;
+
+    private final List<Integer> inLocals = new ArrayList<>();
+
+    /** Writes the start of the method. */
+    ChangeSites(MethodWeaver site, Map<Integer, Integer> tightLoops) {
+        this.site = site;
+        for (int i = 0; i < site.listing.size(); i++) {
+            producers.put(site.operands.output(i), i);
+        }
+        tightLoops.forEach(this::planLoop);
+    }
+
+    /** Whether a method reference must go through a bridge, so that its call is woven. */
+    static boolean isWoven(Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        return !operands(hierarchy, opcode, owner, name, type).isEmpty();
+    }
+
+    void before(int index) {
+        for (InLoop store : loopExits.getOrDefault(index, List.of())) {
+            site.code.aload(store.last).aconst_null().astore(store.last);
+            site.hook("changed");
+        }
+        for (InLoop store : loopEntries.getOrDefault(index, List.of())) {
+            if (store.source < 0) {
+                site.code.aconst_null();
+            } else {
+                site.code.aload(store.source);
+                site.hook(CHANGING);
+            }
+            site.code.astore(store.last);
+        }
+        switch (site.listing.at(index)) {
+            case InvokeInstruction call -> call(index, call);
+            case FieldInstruction access when isInEnum(access) -> site.expose();
+            case FieldInstruction access -> store(index, TypeKind.from(access.typeSymbol()), false);
+            case ArrayStoreInstruction store -> store(index, store.typeKind().asLoadable(), true);
+            case null, default -> {}
+        }
+    }
+
+    void after(int index) {
+        if (onStack) {
+            site.hook("changed");
+        }
+        for (int local : inLocals) {
+            site.code.aload(local);
+            site.hook("changed");
+        }
+        onStack = false;
+        inLocals.clear();
+        if (site.listing.at(index) instanceof InvokeInstruction call
+                && JdkEffects.changesResult(
+                        call.owner().asInternalName(), call.name().stringValue())) {
+            site.code.dup();
+            site.hook("changed");
+        }
+    }
+
+    /** The fields of an enum's constants are as good as statics, but code can reach them without naming one. */
+    private boolean isInEnum(FieldInstruction access) {
+        FieldInfo field = field(access);
+        return field != null
+                && !site.isNamed(Names.CONSTRUCTOR)
+                && site.owner.hierarchy.info(field.owner()).is(ClassFile.ACC_ENUM)
+                && !(field.is(ClassFile.ACC_FINAL) && site.owner.hierarchy.isImmutable(field.type()));
+    }
+
+    /** Null unless it is an instance field of a woven class. */
+    private @Nullable FieldInfo field(FieldInstruction access) {
+        String owner = access.owner().asInternalName();
+        return (access.opcode() == Opcode.GETFIELD || access.opcode() == Opcode.PUTFIELD)
+                        && site.owner.hierarchy.isWoven(owner)
+                ? site.owner.hierarchy.field(owner, access.name().stringValue())
+                : null;
+    }
+
+    // Stores
+
+    /** Null unless the instruction is a store whose target may be a part. */
+    private @Nullable String hookOfStore(int index) {
+        if (site.listing.at(index) instanceof ArrayStoreInstruction) {
+            return isNew(index) ? null : CHANGING;
+        }
+        if (!(site.listing.at(index) instanceof FieldInstruction access) || access.opcode() != Opcode.PUTFIELD) {
+            return null;
+        }
+        boolean constructs =
+                site.isNamed(Names.CONSTRUCTOR) && (site.operands.input(index, 0).isThis || !site.operands.thisIsFixed);
+        if (constructs || site.owner.hierarchy.isShared(access.owner().asInternalName())) {
+            return null;
+        }
+        FieldInfo field = field(access);
+        if (field == null || !field.is(ClassFile.ACC_TRANSIENT)) {
+            return CHANGING;
+        }
+        return fillsCache(field) ? null : "changingTransient";
+    }
+
+    /** A transient field that its own getter sets holds a view or a hash code, even where such fields are saved. */
+    private boolean fillsCache(FieldInfo field) {
+        MethodTypeDesc type = site.method.methodTypeSymbol();
+        return type.parameterCount() == 0
+                && type.returnType().equals(field.type())
+                && (!field.type().isPrimitive() || site.isNamed("hashCode"));
+    }
+
+    /** Whether the first operand has been nowhere but on the stack since it was made. */
+    private boolean isNew(int index) {
+        Operands.Value target = site.operands.input(index, 0);
+        return !target.lost
+                && switch (site.listing.at(producers.getOrDefault(target, -1))) {
+                    case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, NewObjectInstruction _ -> true;
+                    case null, default -> false;
+                };
+    }
+
+    private void store(int index, TypeKind kind, boolean isElement) {
+        String hook = hookOfStore(index);
+        InLoop inLoop = inLoops.get(index);
+        if (hook == null || (inLoop != null && inLoop.source >= 0)) {
+            return;
+        }
+        // The value waits in a local if it is a number. A reference there could make the verifier load its class.
+        int spare = kind == TypeKind.REFERENCE ? -1 : spares.computeIfAbsent(kind, site::newLocal);
+        if (spare >= 0) {
+            site.code.storeLocal(kind, spare);
+        }
+        int above = (spare < 0 ? 1 : 0) + (isElement ? 1 : 0);
+        if (above == 1) {
+            site.code.swap();
+        } else if (above == 2) {
+            site.code.dup2_x1().pop2();
+        }
+        site.code.dup();
+        if (inLoop != null) {
+            site.code.aload(inLoop.last);
+            site.hook("changingInLoop");
+            site.code.astore(inLoop.last);
+            if (above == 1) {
+                site.code.swap();
+            } else if (above == 2) {
+                site.code.dup_x2().pop();
+            }
+        } else {
+            site.hook(hook);
+            site.code.swap();
+            if (above == 1) {
+                site.code.dup2_x1().pop2();
+            } else if (above == 2) {
+                site.code.dup2_x2().pop2();
+            }
+            onStack = true;
+        }
+        if (spare >= 0) {
+            site.code.loadLocal(kind, spare);
+        }
+    }
+
+    private void planLoop(int head, int end) {
+        List<InLoop> stores = new ArrayList<>();
+        for (int i = head; i <= end; i++) {
+            if (CHANGING.equals(hookOfStore(i)) && !site.isNamed(Names.CONSTRUCTOR)) {
+                InLoop store = new InLoop(site.newLocal(TypeKind.REFERENCE), fixedLocal(i, head, end));
+                site.code.aconst_null().astore(store.last);
+                inLoops.put(i, store);
+                stores.add(store);
+            }
+        }
+        if (stores.isEmpty()) {
+            return;
+        }
+        loopEntries.put(head, stores);
+        IntStream.rangeClosed(head, end)
+                .flatMap(i -> site.listing.at(i) instanceof ReturnInstruction
+                        ? IntStream.of(i)
+                        : Listing.targets(site.listing.at(i)).stream()
+                                .mapToInt((Label label) -> site.listing.position(label))
+                                .filter(target -> target < head || target > end)
+                                .map(site.listing::next))
+                .distinct()
+                .forEach(exit ->
+                        loopExits.computeIfAbsent(exit, _ -> new ArrayList<>()).addAll(stores));
+    }
+
+    private int fixedLocal(int store, int head, int end) {
+        int producer = producers.getOrDefault(site.operands.input(store, 0), -1);
+        return producer > head
+                        && site.listing.at(producer) instanceof LoadInstruction load
+                        && IntStream.rangeClosed(head, end)
+                                .noneMatch(i -> site.listing.at(i) instanceof StoreInstruction other
+                                        && other.slot() == load.slot())
+                ? load.slot()
+                : -1;
+    }
+
+    // Calls
+
+    private static List<Operand> operands(
+            Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        List<Operand> operands = new ArrayList<>(0);
+        boolean isInstance = opcode != Opcode.INVOKESTATIC && !name.equals(Names.CONSTRUCTOR);
+        String jdk = !hierarchy.isWoven(owner)
+                ? owner
+                : name.equals(Names.CONSTRUCTOR) ? null : hierarchy.unwovenOwner(owner, name);
+        if (jdk == null) {
+            return operands;
+        }
+        if (isInstance && JdkEffects.isChangeable(jdk)) {
+            if (JdkEffects.changesReceiver(name)) {
+                operands.add(new Operand(-1, CHANGING));
+            } else if (JdkEffects.changesSomeReceivers(jdk, name)) {
+                operands.add(new Operand(-1, READING));
+            }
+        }
+        for (int i = 0; i < type.parameterCount(); i++) {
+            if (JdkEffects.changesArgument(jdk, name, type, i)) {
+                operands.add(new Operand(i, CHANGING));
+            } else if (i == 0 && JdkEffects.invokes(jdk, name, type)) {
+                operands.add(new Operand(i, "invoking"));
+            }
+        }
+        return operands;
+    }
+
+    private void call(int index, InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        List<Operand> operands = operands(
+                site.owner.hierarchy,
+                call.opcode(),
+                call.owner().asInternalName(),
+                call.name().stringValue(),
+                type);
+        operands.removeIf(operand -> operand.index < 0 && isFreshBuilder(index));
+        if (operands.isEmpty()) {
+            return;
+        }
+        int[] slots = site.storeArguments(type);
+        for (Operand operand : operands) {
+            if (operand.index < 0) {
+                site.code.dup();
+            } else {
+                site.code.aload(slots[operand.index]);
+            }
+            site.hook(operand.hook);
+            if (!operand.hook.equals(READING)) {
+                inLocals.add(site.newLocal(TypeKind.REFERENCE));
+                site.code.astore(inLocals.getLast());
+            }
+        }
+        site.loadArguments(type, slots);
+    }
+
+    /** Older compilers join strings by a chain of calls on a new builder, which the JIT must still recognise. */
+    private boolean isFreshBuilder(int index) {
+        int link = index;
+        while (!isNew(link)) {
+            link = producers.getOrDefault(site.operands.input(link, 0), -1);
+            if (!(site.listing.at(link) instanceof InvokeInstruction call
+                    && call.owner().name().equalsString("java/lang/StringBuilder")
+                    && call.name().equalsString("append"))) {
+                return false;
+            }
+        }
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && call.owner().name().equalsString("java/lang/StringBuilder");
+    }
+}

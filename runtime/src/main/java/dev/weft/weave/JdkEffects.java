@@ -1,0 +1,115 @@
+package dev.weft.weave;
+
+import dev.weft.objects.Use;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Which of its operands a method of the JDK may change, among the objects that state can hold. The JDK is not woven, so
+ * its callers answer for it. A method that is not known to only read counts as a change.
+ */
+final class JdkEffects {
+    /** The types through which a changeable object of the JDK can be called. */
+    private static final Pattern CHANGEABLE = Pattern.compile("""
+            java/util/(concurrent/)?[\\w$]*(Collection|List|Set|Map|Queue|Deque|Iterator|Entry|KeySetView)|\
+            java/util/(Vector|Stack|Hashtable|Dictionary|Properties|Date|StringJoiner|\\w*Statistics|\\w*Random)|\
+            java/util/concurrent/(Semaphore|CountDownLatch|atomic/(Atomic(?!\\w*Updater)|Long|Double)\\w*)|\
+            java/util/random/.*|java/lang/(StringBuilder|StringBuffer|Appendable|Throwable|\\w*Exception|\\w*Error)|\
+            java/sql/(Date|Time|Timestamp)|java/nio/\\w*Buffer""");
+
+    private static final Pattern READER = Pattern.compile("""
+            (get(?!And)|is|has|to|as[A-Z]|contains|peek|first|last|reduce|search|forEach|code|(next|previous)(Set|Clear)Bit|\
+            sequenced|substring|subSequence|offsetBy|compareTo|chars|print).*|.*(Value|Capacity)|elementAt|\
+            <init>|capacity|mappingCount|navigableKeySet|descendingKeySet|keys|elements|copyInto|empty|intersects|\
+            (stringP|p)ropertyNames|after|before|await|position|limit|remaining|order|slice|duplicate|array|\
+            arrayOffset|wait|notify|notifyAll""");
+
+    /** They end in Value, but write. */
+    private static final Set<String> WRITERS = Names.words("setValue setEmptyValue");
+
+    private static final Set<String> READS_THAT_MAY_CHANGE = Names.words("get getOrDefault next previous");
+
+    private static final Pattern ARRAY_READER = Pattern.compile("""
+            (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|update|\
+            toString|deepToString|equals|isEqual|hashCode|stream|spliterator|binarySearch|mismatch|wrap|<init>|\
+            nameUUIDFromBytes""");
+
+    private static final Set<String> REORDERING = Names.words("""
+            sort parallelSort shuffle reverse swap fill copy rotate replaceAll addAll setAll parallelSetAll parallelPrefix""");
+
+    private static final Pattern CONSUMED = Pattern.compile(
+            "Ljava/(util/(Random|random/RandomGenerator)|lang/(StringBuilder|StringBuffer|Appendable));");
+
+    private static final Pattern ACCESSOR = Pattern.compile("""
+            java/lang/reflect/(Field|Array)|java/lang/invoke/VarHandle|(sun|jdk/internal)/misc/Unsafe|\
+            java/util/concurrent/atomic/\\w*Updater""");
+
+    private JdkEffects() {}
+
+    /** Whether it is one of the JDK's types whose methods may change their receiver. */
+    static boolean isChangeable(String type) {
+        return CHANGEABLE.matcher(type).matches();
+    }
+
+    /** For an instance method of a type that {@link #isChangeable}. */
+    static boolean changesReceiver(String method) {
+        return WRITERS.contains(method)
+                || !(Use.onlyReads(method)
+                        || Use.givesView(method)
+                        || READER.matcher(method).matches());
+    }
+
+    /** An iterator moves on, and a map may keep its entries in order of use. */
+    static boolean changesSomeReceivers(String owner, String method) {
+        return READS_THAT_MAY_CHANGE.contains(method) && (owner.endsWith("Map") || owner.endsWith("Iterator"));
+    }
+
+    static boolean changesArgument(String owner, String method, MethodTypeDesc type, int index) {
+        ClassDesc parameter = type.parameterType(index);
+        if (parameter.isPrimitive() || parameter.equals(ConstantDescs.CD_String)) {
+            return false;
+        }
+        if (owner.equals("java/util/Arrays") || owner.equals("java/util/Collections")) {
+            return index == 0 ? REORDERING.contains(method) : method.equals("shuffle");
+        }
+        if (ACCESSOR.matcher(owner).matches()) {
+            return method.equals("copyMemory")
+                    ? index == 2
+                    : index == 0 && method.matches("(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
+        }
+        if (parameter.isArray()) {
+            return parameter.componentType().isPrimitive()
+                    ? !ARRAY_READER.matcher(method).matches()
+                            && !(index == 0 && method.matches("decode|digest|doFinal"))
+                    : method.equals("toArray") || method.equals("copyInto");
+        }
+        if (CONSUMED.matcher(parameter.descriptorString()).matches()) {
+            return !owner.startsWith("java/lang/String");
+        }
+        return switch (method) {
+            case "arraycopy" -> index == 2;
+            case "drainTo" -> true;
+            case "read" -> parameter.descriptorString().startsWith("Ljava/nio/");
+            // The shape of a field's setter.
+            case "invoke", "invokeExact" ->
+                index == 0 && owner.equals("java/lang/invoke/MethodHandle") && type.parameterCount() == 2;
+            default -> false;
+        };
+    }
+
+    /** Whether the method runs some other on its first argument, which changes it unseen if that is the JDK's too. */
+    static boolean invokes(String owner, String method, MethodTypeDesc type) {
+        return method.startsWith("invoke")
+                && (owner.equals("java/lang/reflect/Method") || owner.equals("java/lang/invoke/MethodHandle"))
+                && type.parameterCount() > 0
+                && !type.parameterType(0).isPrimitive();
+    }
+
+    /** Whether the method fills an object that a callback has given it, and returns that. */
+    static boolean changesResult(String owner, String method) {
+        return owner.startsWith("java/util/stream/") && (method.equals("collect") || method.equals("toArray"));
+    }
+}

@@ -1,44 +1,59 @@
 # Escaped state
 
 **Problem.** A frame saves the fields that it marks. A part of the state that a static or another thread holds can
-change with no mark. The first release refused direct flows within one method and wrapped lambdas, which left helpers,
-nested parts and task classes silently unsaved.
+change with no mark, and the change is then lost at the next failover.
 
-**Options**, weighed on paper and not measured:
+## First design: search for the escape
 
-- *Follow flows between methods in the weaver.* Virtual calls and containers make nearly everything a possible escape,
-  so any call of Jackson would be refused.
-- *A barrier on every write.* It costs all code, and cannot see into the JDK's collections.
-- *Refuse all sharing that a heap walk finds.* That refuses `this.tariff = Tariffs.lookup(name)`, which is ordinary and
-  harmless while nobody changes the tariff. The walk cannot tell it from a leak; only a later change can.
-- *Only sweep.* It covers every route, but a call could return before its write is saved.
+It walked the heap from each mutable static that a call had used, kept an image of each part that it found, and had
+whoever might have changed one compare the images. A static too large for a call's budget made its users "suspects",
+which everyone compared with their last saves until a background thread had walked it. It took 1,400 lines.
 
-**Chosen.** Walk the heap from the statics that a call really used, and act on change rather than on sharing: save the
-owner, and refuse only when no save could be right. Tasks save at their own releases. A sweep is the net under both,
-and takes over the statics that are too large, and used too often, to walk in each call. A call that uses no mutable static pays two null checks.
+It failed in two ways.
 
-**Cost.** 32,000 calls that each change a list, on three warm nodes and a loaded machine, one run: 515 ms plain, 521 ms
-with a static counter, 680 ms with Jackson writing the list through a static mapper (about 130 ms of that is Jackson).
+- **It was slow where it mattered.** A call that read one edge of a static graph of 120,000 edges ran at 1,200 a second,
+  against 10,000 without the graph. A route planner with that graph and a connection pool did 70 plans a second, against
+  1,824 in one process, and its cold nodes finished none for 20 s.
+- **It could not be complete.** A walk does not see other threads' locals, so hand-overs needed their own tracking.
+  Signals were guessed from class names (`Logger`), and caches from field names (`cached…`). After an undoing, a pool
+  task could change a part that it had from a static, and return normally.
 
-A first budget of 500,000 steps and 200,000 a second for each static cost a cold node 1 s of CPU over 3,000 calls that
-used Spring, Caffeine, Guava and protobuf, so it was cut to 200,000 and 20,000.
+## Options for the second
 
-**Large statics.** Leaving them to the sweep lost a change if the node crashed before the sweep had found the first escape.
-A full walk at each method's first use missed a method that lets a part escape only sometimes. Waiting for a walk before
-each return would add one to every call. So users of statics compare the bodies that are still to be searched, and the walk
-comes as soon as the comparing has cost as much. 32,000 calls from 64 threads on 1,000 objects, three nodes on four shared
-cores, two warm runs each:
+All were weighed on paper, but for the last.
 
-| Each call changes a list and uses | Sweep alone | Comparing |
-| --- | --- | --- |
-| No static | 3.5, 3.9 s | 4.4, 3.9 s |
-| A static map of 10,000 entries | 3.7, 3.8 s | 5.8, 5.9 s |
-| One of 300,000 | 2.8, 4.1 s | 7.1, 4.2 s |
-| One of 10,000, and calls another object under its monitor | 5.7, 5.1 s | 14.1, 11.3 s |
+| Option | Why not |
+| --- | --- |
+| Prove in the weaver that a call hands nothing out | It holds for `history.add(text)`, but not for `legs.add(new Leg(..))` or any call on a part. Real planners would be searched again |
+| Copy what is taken from a static | A later change through the static would silently miss the state |
+| Mark all that statics reach, with a barrier on stores into it | Every JDK method that keeps an argument or a callback's result must be known, and the whole graph is marked. It still needs a second means to see changes |
+| Refuse all sharing | `this.tariff = Tariffs.lookup(name)` is ordinary, and harmless while nobody changes the tariff |
+| Barrier on changes, and save for the stranger | The save would come in the middle of library code, under its locks, and could cut another thread's hold |
+| **Barrier on changes, and refuse the stranger** | Chosen |
 
-**Wrong at first.** A sweep saved every field that the monitor's holder had not marked. That saves an unreleased write
-if two fields lead to one part, so a save that knows no field now stands back while there are such writes. And a change
-after `Weft.delete` was refused, which failed a task that deletes its own object.
+The first design had turned a barrier down, because "it costs all code, and cannot see into the JDK's collections". Both
+were wrong guesses. It costs one load until some object reaches outside itself. And the JDK changes a part only when
+woven code passes it that part or a view of it, and a view leads to its collection by final fields.
 
-**Found on the way.** A field that was assigned and then released lost its mark, so a later change through a local
-variable (`items = list; release; list.add(x)`) was not saved. Assigning a mutable type now marks it as reached too.
+The safety argument is at the top of `objects.Parts`.
+
+## Details that took a second try
+
+- **One look is not enough.** A worker can pass the barrier on a new object, and store after the owner has claimed and
+  saved it. So a look that finds nothing is repeated after the change, behind a fence. The two flags that switch the
+  barrier on for a process and for a class are plain reads, so that compiled loops stay fast. That leaves open a store
+  which races, within nanoseconds, with the first claim ever of its class.
+- **Saving runs application code.** A key's `hashCode` may cache its result, on a thread that is in no frame of the owner.
+- **`batch = pending; pending = new ArrayList<>(); queue.put(batch)`** is legal, but the worker may get the batch before
+  the save that ends its claim. So a refusal is first checked against the live state.
+- **`invokeAll` and `invokeAny` were never known as tasks.** Their writes had been saved only by luck, and the barrier
+  refused them. Serializable method references, which had no bridge, hid their calls too.
+- **Caches in shared values** are refused unless their field is transient. No test of a method's shape can tell
+  `if (hash == 0) hash = …` from `if (id == 0) id = next()`, and a wrong guess loses a write.
+
+## Constants of libraries
+
+Guava's, Vavr's and Eclipse's immutable collections hold arrays, cached views and even mutable maps, so no look at their
+fields proves them immutable, and a list of their names never ends. A shared class's constant that looks like a value is
+accepted and claimed for nobody, so any change to it is refused. One with concurrent or process-bound parts, such as a
+mapper or a pool, is still refused at load: freezing it would also freeze the library's own singletons.

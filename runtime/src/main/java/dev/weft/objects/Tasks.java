@@ -43,8 +43,8 @@ final class Tasks {
     /** The calls that have started a parallel stream, by their bodies. */
     private static final Map<Frame, Identity> FORKS = Collections.synchronizedMap(new WeakHashMap<>());
 
-    /** For each body, how many of its tasks have unsaved changes. */
-    private static final Map<Identity, Integer> CHANGING = new ConcurrentHashMap<>();
+    /** For each body, how many of its tasks are running. */
+    private static final Map<Identity, Integer> RUNNING = new ConcurrentHashMap<>();
 
     private record Errand(Identity giver, Frame call) {}
 
@@ -125,9 +125,6 @@ final class Tasks {
     static boolean changing(Identity body, long fields) {
         Run run = any ? CURRENT.get() : null;
         if (run != null && run.errand != null && run.errand.giver == body) {
-            if (run.changed == 0) {
-                CHANGING.merge(body, 1, Integer::sum);
-            }
             run.changed |= fields;
             return true;
         }
@@ -172,26 +169,34 @@ final class Tasks {
         Run outer = CURRENT.get();
         Run run = new Run(task, errand);
         CURRENT.set(run);
+        count(errand, 1);
         try (AutoCloseable _ = () -> end(run, outer)) {
             return work.run();
         }
     }
 
+    private static void count(@Nullable Errand errand, int change) {
+        if (errand != null) {
+            RUNNING.merge(errand.giver, change, (count, more) -> count + more == 0 ? null : count + more);
+        }
+    }
+
     private static void end(Run run, @Nullable Run outer) {
         CURRENT.set(outer);
-        save(run);
+        count(run.errand, -1);
+        save(run, 0);
     }
 
     /** Saves what the calling thread's task has changed so far, if it is in one. */
     static void checkpoint() {
         Run run = any ? CURRENT.get() : null;
         if (run != null) {
-            save(run);
+            save(run, 1);
         }
     }
 
     /** While the giving call runs, its own last save covers the task, and a constructor may be waiting for it. */
-    private static void save(Run run) {
+    private static void save(Run run, int own) {
         ObjectSpace space = ObjectSpace.installed();
         Errand errand = run.errand;
         long fields = run.changed;
@@ -199,8 +204,7 @@ final class Tasks {
             return;
         }
         run.changed = 0;
-        boolean alone =
-                CHANGING.compute(errand.giver, (_, count) -> count == null || count == 1 ? null : count - 1) == null;
+        boolean alone = RUNNING.getOrDefault(errand.giver, 0) == own;
         try {
             if (!errand.call.hasTakenBack()
                     || space.calls.save(errand.giver, alone ? fields : 0, run.task)

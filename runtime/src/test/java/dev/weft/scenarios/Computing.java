@@ -2,7 +2,11 @@ package dev.weft.scenarios;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
@@ -15,7 +19,13 @@ public class Computing {
     private int[][] roads = {};
     private int[] distances = {};
     private double[][] product = {};
+    private Map<Integer, Tally> tallies = Map.of();
     private long sum;
+
+    private static final class Tally {
+        final List<Integer> values = new ArrayList<>();
+        long sum;
+    }
 
     private record Stop(int place, int distance) {}
 
@@ -23,7 +33,11 @@ public class Computing {
         return Weft.get(Computing.class, job).run(job);
     }
 
-    private synchronized long run(String job) {
+    private synchronized long run(String name) {
+        String job = name.replace("watched ", "");
+        if (!job.equals(name)) {
+            sum += System.getProperties().size();
+        }
         SplittableRandom random = new SplittableRandom(1);
         roads = new int[job.equals("dijkstra") ? PLACES : SIDE][];
         Arrays.setAll(
@@ -33,6 +47,7 @@ public class Computing {
         switch (job) {
             case "dijkstra" -> dijkstra();
             case "matrix" -> multiply();
+            case "objects" -> group();
             case "recursion" -> sum += fibonacci(32);
             default -> addAll();
         }
@@ -67,6 +82,19 @@ public class Computing {
                     product[i][j] += (double) roads[i][k] * roads[k][j];
                 }
             }
+        }
+    }
+
+    /** Makes and changes many short-lived objects of the classes that the state has too. */
+    private void group() {
+        for (int round = 0; round < 2_000; round++) {
+            Map<Integer, Tally> groups = new HashMap<>();
+            for (int value : roads[round % SIDE]) {
+                Tally tally = groups.computeIfAbsent(value % 64, _ -> new Tally());
+                tally.sum += value;
+                tally.values.add(value);
+            }
+            tallies = groups;
         }
     }
 

@@ -20,7 +20,16 @@ public final class WeavingBenchmark {
         ForgetfulThreads threads = new ForgetfulThreads();
         Class<?> woven = Class.forName("dev.weft.scenarios.Computing", true, code.loader());
         System.out.printf("first class woven after %d ms%n", (System.nanoTime() - start) / 1_000_000);
-        for (String job : List.of("dijkstra", "matrix", "recursion", "self-calls")) {
+        // The write barrier stays on once an object has reached outside itself, so those jobs come last.
+        for (String job : List.of(
+                "dijkstra",
+                "matrix",
+                "objects",
+                "recursion",
+                "self-calls",
+                "watched dijkstra",
+                "watched matrix",
+                "watched objects")) {
             long plainBest = Long.MAX_VALUE;
             long wovenBest = Long.MAX_VALUE;
             for (int round = 0; round < ROUNDS; round++) {

@@ -500,7 +500,7 @@ class OverlapTest {
         assertThatThrownBy(lender::spoil).isInstanceOf(RefusedError.class);
         assertThatThrownBy(lender::addThroughTheStatic)
                 .isInstanceOf(RefusedError.class)
-                .hasMessageContainingAll("Lent.list", "undone");
+                .hasMessageContainingAll("Lender[lender]", "undone");
     }
 
     static final class Status {

@@ -34,6 +34,7 @@ public final class Operations {
         all.put("calls", () -> Lab.on(Lab.spec(3), Operations::calls));
         all.put("changes", () -> Lab.on(Lab.spec(3), Operations::changes));
         all.put("dijkstra", () -> Lab.on(Lab.spec(1), Operations::dijkstra));
+        all.put("static-graph", Operations::staticGraph);
         all.put("cores", Operations::cores);
         all.put("crash", () -> Lab.on(Lab.spec(8), Operations::crash));
         all.put("restart", () -> restart(2_000_000));
@@ -167,6 +168,28 @@ public final class Operations {
                             wovenBest,
                             plainBest,
                             wovenBest / plainBest));
+        }
+    }
+
+    /** Each has a fresh cluster, so that its first seconds are cold and include building the graph. */
+    private static void staticGraph() throws Exception {
+        for (String mode : List.of("NONE", "READ", "KEEP")) {
+            Lab.on(Lab.spec(3), cluster -> {
+                try (Client client = new Client(cluster)) {
+                    String cold = client.ask("trips 3 " + mode);
+                    client.ask("trips 9 " + mode);
+                    Traffic before = Traffic.of(cluster);
+                    long warm = Long.parseLong(client.ask("trips 5 " + mode));
+                    Lab.print(
+                            "static graph, " + mode.toLowerCase(Locale.ROOT),
+                            String.format(
+                                    Locale.ROOT,
+                                    "%s calls/s in the first 3 s, %d warm; each %.0f us CPU",
+                                    cold,
+                                    warm,
+                                    1e6 * Traffic.of(cluster).since(before).cpuSeconds() / (5 * warm)));
+                }
+            });
         }
     }
 

@@ -38,6 +38,7 @@ public final class Orders {
                 case "change" -> changes.change();
                 case "read" -> changes.read();
                 case "dijkstra" -> Computing.dijkstra(number);
+                case "trips" -> Trip.rate(number, Trip.Mode.valueOf(words[2]));
                 case "solve" -> Computing.throughput();
                 case "spinners" -> Computing.interrupts(number);
                 case "probe" -> probes.start(number);

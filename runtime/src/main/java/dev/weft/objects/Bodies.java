@@ -23,6 +23,7 @@ final class Bodies implements Application {
     /** Whether a call has ever run beside unreleased writes. Its own thread sets it, before it asks. */
     static boolean anyNotes;
 
+    private final ObjectSpace space;
     private final Catalog catalog;
     private final Values values;
     private final Messages messages;
@@ -30,7 +31,8 @@ final class Bodies implements Application {
     /** The identity that the constructor now running is to take. */
     private record Birth(Identity identity, Frame frame) {}
 
-    Bodies(Catalog catalog, Values values, Messages messages) {
+    Bodies(ObjectSpace space, Catalog catalog, Values values, Messages messages) {
+        this.space = space;
         this.catalog = catalog;
         this.values = values;
         this.messages = messages;
@@ -76,7 +78,7 @@ final class Bodies implements Application {
         Object body = identity.type.blank(identity);
         identity.body = body;
         bind.accept(body);
-        catalog.loading(body, () -> values.load(body, state));
+        Parts.loading(identity, () -> catalog.loading(body, () -> values.load(body, state)));
         return body;
     }
 

@@ -557,7 +557,11 @@ public final class Hooks {
 
     /** Takes and gives whether this run of the calling method has been exposed. */
     public static boolean expose(boolean already) {
-        Frame frame = already ? null : ObjectSpace.frame();
+        if (already) {
+            return true;
+        }
+        Parts.exposing();
+        Frame frame = ObjectSpace.frame();
         if (frame != null && !frame.exposed) {
             Parts.watch(Bodies.identityIn(frame));
             tell(Threads::expose);

@@ -113,18 +113,11 @@ public final class Immutables {
     }
 
     private static boolean canBeFrozen(Class<?> type) {
-        if (type.isArray() || type.isHidden() || type == Object.class) {
+        if (type.isArray() || type.isHidden() || type == Object.class || type == StringBuilder.class) {
             return true;
         }
-        if (JdkTypes.isConcurrent(type) || type.getClassLoader() == null) {
-            return !JdkTypes.isConcurrent(type) && type.getPackageName().equals("java.util");
-        }
-        return Reachable.savesTransients(type)
-                || Fields.of(type).stream()
-                        .allMatch(field -> !Modifier.isTransient(field.getModifiers())
-                                || field.getDeclaringClass().getClassLoader() == null
-                                || field.getType().isPrimitive()
-                                || isJdkValue(field.getType().getName()));
+        return !JdkTypes.isConcurrent(type)
+                && (type.getClassLoader() != null || type.getPackageName().equals("java.util"));
     }
 
     static boolean isReadOnlyCollection(Class<?> type) {

@@ -33,7 +33,7 @@ public final class ObjectSpace implements AutoCloseable {
         this.threads = threads;
         this.messages = new Messages(values);
         this.calls = new Dispatch(threads, messages);
-        this.bodies = new Bodies(catalog, values, messages);
+        this.bodies = new Bodies(this, catalog, values, messages);
         this.backend = new ClusterBackend(this, threads, nodeName);
     }
 

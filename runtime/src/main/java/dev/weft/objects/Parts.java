@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ final class Parts {
     static boolean anyChangedByReads;
 
     private static final Claims CLAIMS = new Claims();
+    private static final AtomicInteger LOADS = new AtomicInteger();
+    private static final AtomicInteger EXPOSURES = new AtomicInteger();
 
     /** A saved field of a shared class that may hold parts. */
     private record Root(Field field, long mask, Function<Object, @Nullable Object> getter) {}
@@ -97,6 +100,27 @@ final class Parts {
         }
         if (owner.walks == 0 && !identity.constructing) {
             claimAll(identity, owner, null);
+        }
+    }
+
+    /** Runs a load, whose initialisers and hooks are in no frame of the body, and may reach outside it all the same. */
+    static void loading(Identity identity, Runnable load) {
+        LOADS.incrementAndGet();
+        try {
+            int before = EXPOSURES.get();
+            load.run();
+            if (EXPOSURES.get() != before) {
+                watch(identity);
+            }
+        } finally {
+            LOADS.decrementAndGet();
+        }
+    }
+
+    /** Any code may be about to reach outside. Counting another thread's steps too only claims more. */
+    static void exposing() {
+        if (LOADS.get() > 0) {
+            EXPOSURES.incrementAndGet();
         }
     }
 

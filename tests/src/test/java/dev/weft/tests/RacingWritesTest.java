@@ -413,22 +413,15 @@ class RacingWritesTest {
     }
 
     @Test
-    void aChangeThroughAStaticStaysIfTheHolderSeesItFirst() throws Exception {
+    void anotherObjectsChangeThroughAStaticIsRefused() {
         String name = gate;
         desk().register(name);
-        LogicalThread<?> writer =
-                start(() -> Weft.get(Box.class, "{" + name + "}").call(() -> {
+        assertThatThrownBy(() -> Weft.get(Box.class, "{" + name + "}").call(() -> {
                     Registry.addAndStop(name);
                     return null;
-                }));
-        desk().await(name);
-        Box pause = Box.fresh();
-        LogicalThread<?> holder = start(() -> desk().addAndStay(pause));
-        pause.awaitCount(1);
-        desk().open(name);
-        writer.join(EVENTUALLY);
-        undo(holder, pause);
-        assertThat(desk().show()).contains("free");
+                }))
+                .isInstanceOf(RefusedError.class);
+        assertThat(desk().show()).doesNotContain("free");
     }
 
     @Test

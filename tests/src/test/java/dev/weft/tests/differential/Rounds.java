@@ -20,6 +20,7 @@ import dev.weft.tests.differential.programs.RandomPrograms;
 import dev.weft.tests.differential.programs.Refusals;
 import dev.weft.tests.differential.programs.Rollbacks;
 import dev.weft.tests.differential.programs.State;
+import dev.weft.tests.differential.programs.StaticValues;
 import dev.weft.tests.differential.programs.Subclasses;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Promises;
@@ -54,6 +55,7 @@ public final class Rounds {
             Subclasses.class,
             Escapes.class,
             Barrier.class,
+            StaticValues.class,
             Locks.class,
             State.class,
             Habits.class,

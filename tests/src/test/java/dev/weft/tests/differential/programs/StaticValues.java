@@ -1,0 +1,149 @@
+package dev.weft.tests.differential.programs;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.ImmutableRangeMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.ImmutableIntArray;
+import dev.weft.Shared;
+import dev.weft.tests.differential.Differs;
+import dev.weft.tests.differential.Run;
+import io.vavr.collection.Vector;
+import java.time.DayOfWeek;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.eclipse.collections.api.factory.Lists;
+import org.eclipse.collections.api.factory.Maps;
+import org.eclipse.collections.api.map.ImmutableMapIterable;
+
+/** Libraries' values in the statics of shared classes. */
+public final class StaticValues {
+    private StaticValues() {}
+
+    record Zone(String name, ImmutableList<Integer> codes) {}
+
+    @Shared
+    static class Tariff {
+        static final ImmutableMap<String, Integer> RATES = ImmutableMap.of("a", 1, "b", 2);
+        static final Map<String, List<Integer>> NESTED = Map.of("a", ImmutableList.of(1, 2));
+        static final Set<String> PORTS = ImmutableSet.of("Hull", "Kiel", "Oslo");
+        static final Set<DayOfWeek> WEEKEND = Sets.immutableEnumSet(DayOfWeek.SATURDAY, DayOfWeek.SUNDAY);
+        static final ImmutableBiMap<String, Integer> CODES = ImmutableBiMap.of("a", 1, "b", 2);
+        static final ImmutableSortedMap<Integer, String> BANDS = ImmutableSortedMap.of(1, "low", 9, "high");
+        static final ImmutableListMultimap<String, Integer> LANES = ImmutableListMultimap.of("a", 1, "a", 2);
+        static final ImmutableMultiset<String> COUNTS = ImmutableMultiset.of("a", "a", "b");
+        static final ImmutableTable<String, String, Integer> KM = ImmutableTable.<String, String, Integer>builder()
+                .put("a", "b", 5)
+                .put("b", "a", 6)
+                .build();
+        static final ImmutableRangeMap<Integer, String> WEIGHTS = ImmutableRangeMap.of(Range.closed(1, 5), "light");
+        static final ImmutableIntArray STEPS = ImmutableIntArray.of(1, 2);
+        static final Splitter WORDS = Splitter.on(' ').trimResults();
+        static final Joiner COMMAS = Joiner.on(',');
+        static final Optional<Zone> HOME = Optional.of(new Zone("north", ImmutableList.of(1, 2)));
+        static final io.vavr.collection.Map<String, Integer> FEES = io.vavr.collection.HashMap.of("a", 1, "b", 2);
+        static final Vector<Integer> DAYS = Vector.range(0, 40);
+        static final ImmutableMapIterable<Integer, Integer> SQUARES =
+                Maps.immutable.ofAll(Map.of(1, 1, 2, 4, 3, 9, 4, 16, 5, 25));
+        static final Iterable<Integer> SIZES = Lists.immutable.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12);
+
+        private Map<String, Integer> rates = Map.of();
+
+        /** Asks for the views that these values make and keep when first asked. */
+        synchronized String quote() {
+            rates = RATES;
+            return Arrays.toString(new Object[] {
+                rates.entrySet(),
+                RATES.keySet().asList(),
+                RATES.values(),
+                RATES.hashCode(),
+                NESTED,
+                PORTS,
+                WEEKEND,
+                CODES.inverse(),
+                BANDS.descendingMap(),
+                LANES.inverse(),
+                LANES.entries(),
+                LANES.asMap(),
+                COUNTS.elementSet(),
+                COUNTS.entrySet(),
+                KM.cellSet(),
+                KM.row("a"),
+                WEIGHTS.get(2),
+                STEPS.get(1),
+                COMMAS.join(WORDS.split("a b")),
+                HOME,
+                FEES.put("c", 3).get("c"),
+                FEES.hashCode(),
+                DAYS.append(1).update(3, 0).sum(),
+                SQUARES.get(5),
+                new TreeSet<>(SQUARES.keysView().toList()),
+                SQUARES.size(),
+                SIZES
+            });
+        }
+    }
+
+    public static Object immutableValuesOfLibrariesAreConstants(Run run) {
+        return run.get(Tariff.class, 0).quote() + run.get(Tariff.class, 3).quote();
+    }
+
+    @Shared
+    static class Lanes {
+        static final Multimap<String, Integer> SEEN = HashMultimap.create();
+
+        boolean see() {
+            return SEEN.put("a", SEEN.size());
+        }
+    }
+
+    @Differs({"RefusedError", "Lanes", "static field SEEN", "@PerProcess"})
+    public static Object aLibrarysCollectionThatChanges(Run run) {
+        return run.get(Lanes.class).see();
+    }
+
+    @Shared
+    static class Notes {
+        static final ImmutableList<StringBuilder> PAGES = ImmutableList.of(new StringBuilder());
+
+        int write() {
+            return PAGES.getFirst().append('x').length();
+        }
+    }
+
+    @Differs({"RefusedError", "Notes", "static field PAGES", "@PerProcess"})
+    public static Object anImmutableCollectionOfValuesThatChange(Run run) {
+        return run.get(Notes.class).write();
+    }
+
+    @Shared
+    static class Quotes {
+        static final Cache<String, Integer> RECENT = CacheBuilder.newBuilder().build();
+
+        int ping() {
+            return 1;
+        }
+    }
+
+    @Differs({"RefusedError", "Quotes", "static field RECENT", "@PerProcess"})
+    public static Object aCacheIsRefusedBeforeItIsUsed(Run run) {
+        return run.get(Quotes.class).ping();
+    }
+}

@@ -29,6 +29,7 @@
     <module>bench/harness</module>
     <module>bench/kestrel</module>
     <module>bench/operations</module>
+    <module>bench/floor</module>
     <module>cli</module>
     <module>sim</module>
     <module>tests</module>

@@ -61,4 +61,21 @@
       <version>8.5.18</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <!-- SocketPatch loads this jar as an agent if the JDK's sockets are in use before it runs. -->
+            <manifestEntries>
+              <Launcher-Agent-Class>dev.weft.loop.SocketPatch</Launcher-Agent-Class>
+              <Can-Redefine-Classes>true</Can-Redefine-Classes>
+            </manifestEntries>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -2,6 +2,7 @@ package dev.weft.agent;
 
 import dev.weft.Session;
 import dev.weft.config.ClusterConfig;
+import dev.weft.loop.SocketPatch;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.member.Routes;
@@ -33,6 +34,8 @@ public final class Agent {
         Map<String, Set<Module>> opens =
                 Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime);
         instrumentation.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
+        SocketPatch.agentmain(null, instrumentation);
+        SocketPatch.install();
         // The build renames this property with the library, so the user's own logging is untouched.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
         URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();

@@ -6,6 +6,7 @@ import dev.weft.check.CheckCommand;
 import dev.weft.config.ConfigException;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
+import dev.weft.loop.SocketPatch;
 import dev.weft.member.HeapKeeper;
 import dev.weft.member.JvmPriorities;
 import dev.weft.membership.AdminException;
@@ -50,6 +51,9 @@ public final class Main {
             NodeCommand.class,
             ControllerCommand.class);
 
+    /** The commands whose own process runs an application's logical threads. */
+    private static final List<String> RUN_APPLICATIONS = List.of("node", "run", "console");
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -65,6 +69,9 @@ public final class Main {
     public static void main(String[] args) throws Throwable {
         JvmPriorities.lowerIfWanted();
         HeapKeeper.startIfWanted();
+        if (args.length > 0 && RUN_APPLICATIONS.contains(args[0])) {
+            SocketPatch.install();
+        }
         CommandLine weft = commandLine(args);
         int code = weft.execute(args);
         CommandLine run = weft.getSubcommands().get("run");

@@ -167,6 +167,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public boolean isAwaitedBy(Thread waiter) {
+        return lock.isAwaitedBy(waiter);
+    }
+
+    @Override
     public void hurry(Thread hurried) {
         scheduler.hurry(hurried);
     }

@@ -58,6 +58,11 @@ public interface Loop {
     /** Runs a pre-empted thread soon, because it has just been interrupted or stopped. Needs no lock. */
     default void hurry(Thread thread) {}
 
+    /** Whether the thread waits for the loop lock. */
+    default boolean isAwaitedBy(Thread thread) {
+        return false;
+    }
+
     /** A hold of the loop lock. */
     interface Held extends AutoCloseable {
         @Override

@@ -3,6 +3,7 @@ package dev.weft.loop;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,16 @@ public final class VirtualThreads {
         }
     }
 
+    /** The gate that a real loop was given for the thread, or null for any other thread. */
+    public static Loop.@Nullable Gate gateOf(Thread thread) {
+        return Internals.VIRTUAL_THREAD.isInstance(thread)
+                        && Internals.SCHEDULER.get(thread) instanceof Exclusive exclusive
+                        && exclusive.scheduler instanceof Task task
+                        && task.thread == thread
+                ? task.gate
+                : null;
+    }
+
     /**
      * A virtual thread inherits its maker's scheduler. Those made by application code or by the JDK, such as its socket
      * pollers, must outlive ours, so they are passed on to the JDK's scheduler.
@@ -106,6 +117,8 @@ public final class VirtualThreads {
         static final MethodHandle PIN;
         static final MethodHandle UNPIN;
         static final Executor JDK_SCHEDULER;
+        static final Class<?> VIRTUAL_THREAD;
+        static final VarHandle SCHEDULER;
 
         static {
             try {
@@ -117,6 +130,9 @@ public final class VirtualThreads {
                 PIN = MethodHandles.lookup().unreflect(continuation.getMethod("pin"));
                 UNPIN = MethodHandles.lookup().unreflect(continuation.getMethod("unpin"));
                 Class<?> thread = Class.forName("java.lang.VirtualThread");
+                VIRTUAL_THREAD = thread;
+                SCHEDULER = MethodHandles.privateLookupIn(thread, MethodHandles.lookup())
+                        .findVarHandle(thread, "scheduler", Executor.class);
                 var scheduler = thread.getDeclaredMethod("defaultScheduler");
                 scheduler.setAccessible(true);
                 JDK_SCHEDULER = (Executor) scheduler.invoke(null);

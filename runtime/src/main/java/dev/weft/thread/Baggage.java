@@ -8,6 +8,7 @@ import dev.weft.wire.Writable;
  * What travels with the head of a thread, in calls and in returns alike.
  *
  * @param interrupted the interrupt status
+ * @param permit whether the application has unparked the thread; see {@link JavaThreads}
  * @param loading whether the call was made to load an object's state
  * @param watched see {@link Strand#watched}
  * @param contended see {@link Strand#contended}
@@ -19,6 +20,7 @@ import dev.weft.wire.Writable;
  */
 record Baggage(
         boolean interrupted,
+        boolean permit,
         boolean loading,
         boolean watched,
         int contended,
@@ -34,9 +36,10 @@ record Baggage(
         int flags = in.count();
         return new Baggage(
                 (flags & 1) != 0,
+                (flags & 8) != 0,
                 (flags & 2) != 0,
                 (flags & 4) != 0,
-                flags >>> 3,
+                flags >>> 4,
                 readNumbers(in),
                 in.count(),
                 in.count(),
@@ -46,7 +49,7 @@ record Baggage(
 
     @Override
     public void write(Out out) {
-        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (watched ? 4 : 0) | (contended << 3));
+        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (watched ? 4 : 0) | (permit ? 8 : 0) | (contended << 4));
         writeNumbers(out, raised);
         deps.write(out.varint(reports).varint(awayMillis));
         writeNumbers(out, anchors);

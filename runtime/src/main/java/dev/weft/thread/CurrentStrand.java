@@ -54,6 +54,7 @@ final class CurrentStrand {
         Strand attached = current.await(site -> site.origin.attach());
         attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
         strands.set(attached);
+        JavaThreads.attached(Thread.currentThread(), attached);
         return attached;
     }
 

@@ -65,6 +65,7 @@ final class Interrupts {
     private record Searches(long atNanos, List<Interrupt> interrupts) {}
 
     final HeadReports reports;
+    final HeadRequests requests;
 
     private final long self;
     private final Loop loop;
@@ -92,6 +93,7 @@ final class Interrupts {
         this.onRaise = onRaise;
         this.trackers = new Trackers(view);
         this.reports = new HeadReports(self, loop, messenger, trackers);
+        this.requests = new HeadRequests(self, loop, messenger, strands);
     }
 
     // The sender
@@ -229,6 +231,7 @@ final class Interrupts {
         if (waiting != null) {
             waiting.interrupts.forEach(this::endsHere);
         }
+        requests.arrived(strand);
     }
 
     private void raise(Strand strand, Interrupt interrupt) {

@@ -47,6 +47,8 @@ sealed interface Message extends Writable {
             case 40 -> new Report(ThreadId.read(in), in.count(), Baggage.readNumbers(in));
             case 41 -> new Retract(Baggage.readNumbers(in));
             case 42 -> new Redirect(in.varint(), in.varint());
+            case 43 -> new ToHead(ThreadId.read(in), in.varint(), in.varint());
+            case 44 -> new HeadStatus(in.varint(), Thread.State.values()[in.u8()], in.bool());
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -167,6 +169,30 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             out.u8(42).varint(number).varint(member);
+        }
+    }
+
+    /** Towards a thread's head: a question that {@link HeadStatus} answers, or with no asker an unpark. */
+    record ToHead(ThreadId thread, long asker, long question) implements Message {
+        static ToHead unpark(ThreadId thread) {
+            return new ToHead(thread, 0, 0);
+        }
+
+        boolean isUnpark() {
+            return asker == 0;
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(43));
+            out.varint(asker).varint(question);
+        }
+    }
+
+    record HeadStatus(long question, Thread.State state, boolean interrupted) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(44).varint(question).u8(state.ordinal()).bool(interrupted);
         }
     }
 

@@ -129,6 +129,7 @@ final class Monitors {
                 Causality.part(strand, cell);
                 free(strand, cell);
                 cell.waiters.add(strand);
+                strand.waitsWithLimit = nanos > 0;
                 site.meters.awaits(strand);
                 strand.awaited = cell;
                 if (nanos > 0) {

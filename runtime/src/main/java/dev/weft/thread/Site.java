@@ -198,6 +198,8 @@ final class Site implements Messenger {
             case TellSaved tell -> ledger.told(tell);
             case Interrupt interrupt -> interrupts.receive(interrupt);
             case Message.Report report -> interrupts.reported(from, report);
+            case Message.ToHead request -> interrupts.requests.receive(request);
+            case Message.HeadStatus status -> interrupts.requests.answered(status);
             case Message.Retract retract -> interrupts.retracted(retract);
             case Message.Redirect redirect -> interrupts.redirected(redirect);
             case Raised raised -> interrupts.acknowledged(raised.number());

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
+import dev.weft.loop.SocketWaits;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One logical thread's presence on one member: its frames, its holds, and the one Java thread that runs them all, so
  * that a callback runs on top of the call that led to it. Fields are guarded by the loop lock unless they say otherwise.
  */
-final class Strand implements Loop.Gate {
+final class Strand implements Loop.Gate, SocketWaits.Waiter {
     /** A call to another member that has not returned. As a step, it is done once the head is back here. */
     final class Outcall implements BooleanSupplier {
         final long target;
@@ -118,6 +119,11 @@ final class Strand implements Loop.Gate {
     Cell awaited;
 
     long awaitingSinceNanos;
+
+    /** Whether its latest {@code wait} had a time limit. */
+    boolean waitsWithLimit;
+
+    boolean waitsOnSocket;
 
     /** A notify chose this strand, and it has not yet regained the monitor. */
     boolean notified;
@@ -276,7 +282,38 @@ final class Strand implements Loop.Gate {
     }
 
     boolean isInterrupted() {
-        return interrupted || Thread.currentThread().isInterrupted();
+        return interrupted || Objects.requireNonNull(thread).isInterrupted();
+    }
+
+    @Override
+    public void beginSocketWait() {
+        try (var _ = site.loop.lock()) {
+            waitsOnSocket = true;
+            interrupted |= Thread.interrupted();
+        }
+    }
+
+    @Override
+    public void endSocketWait() {
+        try (var _ = site.loop.lock()) {
+            waitsOnSocket = false;
+            if (clearInterrupt()) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    @Override
+    public boolean isDead() {
+        return death != null;
+    }
+
+    @Override
+    public boolean mustStop() {
+        Death dead = death;
+        return dead != null
+                && dead.skipsHandlers(site.loop.nanoTime())
+                && Thread.currentThread().isInterrupted();
     }
 
     boolean clearInterrupt() {
@@ -373,7 +410,16 @@ final class Strand implements Loop.Gate {
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
         Baggage baggage = new Baggage(
-                clearInterrupt(), loading, watched, contended, raised, trail.count, trail.awayMillis, deps, anchors);
+                clearInterrupt(),
+                JavaThreads.takePermit(),
+                loading,
+                watched,
+                contended,
+                raised,
+                trail.count,
+                trail.awayMillis,
+                deps,
+                anchors);
         watched = false;
         return baggage;
     }
@@ -389,6 +435,9 @@ final class Strand implements Loop.Gate {
         loading = baggage.loading();
         if (watched || baggage.watched()) {
             site.vouchers.arrived(this, incoming == null ? 0 : incoming.delayMillis());
+        }
+        if (baggage.permit()) {
+            JavaThreads.givePermit(Objects.requireNonNull(thread));
         }
         if (baggage.interrupted()) {
             raise();

@@ -1,6 +1,7 @@
 package dev.weft.weave;
 
 import dev.weft.objects.Substitutes;
+import dev.weft.objects.ThreadSubstitutes;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
@@ -13,32 +14,41 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the method of {@link Substitutes} that stands in for a JDK method. */
+/** Finds the method of {@link Substitutes} or {@link ThreadSubstitutes} that stands in for a JDK method. */
 final class Substitutions {
-    private static final ClassDesc SUBSTITUTES = Names.desc(Substitutes.class);
     private static final Map<String, List<Substitution>> BY_SIGNATURE = new HashMap<>();
 
     /** Stands in for the method of {@code owner} and its subtypes. */
-    record Substitution(String owner, String name, MethodTypeDesc type) {
+    record Substitution(ClassDesc holder, String owner, String name, MethodTypeDesc type) {
         void call(CodeBuilder code) {
-            code.invokestatic(SUBSTITUTES, name, type);
+            code.invokestatic(holder, name, type);
         }
     }
 
     static {
-        for (Method method : Substitutes.class.getDeclaredMethods()) {
+        addAll(Substitutes.class);
+        addAll(ThreadSubstitutes.class);
+    }
+
+    private static void addAll(Class<?> substitutes) {
+        ClassDesc holder = Names.desc(substitutes);
+        for (Method method : substitutes.getDeclaredMethods()) {
             if (Modifier.isPublic(method.getModifiers())) {
                 String name = method.getName();
                 MethodTypeDesc type = Names.type(method);
                 switch (name) {
-                    case "holdsLock" -> add(name, type, new Substitution("java/lang/Thread", name, type));
-                    case "identityHashCode" -> add(name, type, new Substitution("java/lang/System", name, type));
-                    case "toIdentityString" -> add(name, type, new Substitution("java/util/Objects", name, type));
+                    case "holdsLock" -> add(name, type, new Substitution(holder, "java/lang/Thread", name, type));
+                    case "identityHashCode" ->
+                        add(name, type, new Substitution(holder, "java/lang/System", name, type));
+                    case "toIdentityString" ->
+                        add(name, type, new Substitution(holder, "java/util/Objects", name, type));
+                    case "park", "parkNanos", "parkUntil", "unpark" ->
+                        add(name, type, new Substitution(holder, "java/util/concurrent/locks/LockSupport", name, type));
                     default ->
                         add(
                                 name,
                                 type.dropParameterTypes(0, 1),
-                                new Substitution(Names.of(type.parameterType(0)), name, type));
+                                new Substitution(holder, Names.of(type.parameterType(0)), name, type));
                 }
             }
         }

@@ -293,7 +293,7 @@ class HeldUpTest {
     @Test
     void evenIfItsHeadIsAwayAtEveryTick() {
         try (LoneNode node = new LoneNode()) {
-            Baggage watched = new Baggage(false, false, true, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
+            Baggage watched = new Baggage(false, false, false, true, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
             node.underLock(site -> {
                 Strand strand = new Strand(site, VISITOR, LoneNode.fromPeer());
                 site.strands.put(VISITOR, strand);

@@ -52,10 +52,17 @@ class InheritedWritesTest {
     }
 
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
+        node.method = frame -> {
+            node.underLock(site -> site.cells.use(frame.cell)); // an idle object forgets its visitors
+            return 0;
+        };
         ended(node.call());
         node.method = visit;
-        Baggage baggage = new Baggage(false, false, false, 0, Baggage.NONE, 0, 0, Deps.of(0, UNSAVED), Baggage.NONE);
-        node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        Baggage baggage =
+                new Baggage(false, false, false, false, 0, Baggage.NONE, 0, 0, Deps.of(0, UNSAVED), Baggage.NONE);
+        Footprint holding = new Footprint(1);
+        holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
+        node.hear(new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
         Deps carriedOn = ((Return) node.next(Return.class)).baggage().deps();
         assertThat(carriedOn.any((_, stamp) -> stamp == UNSAVED)).isTrue();
 

@@ -288,7 +288,8 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. It times a call that is delayed. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage = new Baggage(false, false, delayMillis > 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
+        Baggage baggage =
+                new Baggage(false, false, false, delayMillis > 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 

@@ -23,6 +23,9 @@ class DifferentialTest {
     /** The programs, and one class from each jar of their libraries. */
     private static final List<Path> APP = Stream.of(
                     Rounds.class,
+                    com.zaxxer.hikari.HikariDataSource.class,
+                    org.h2.Driver.class,
+                    org.slf4j.Logger.class,
                     com.google.common.collect.ImmutableSet.class,
                     io.vavr.control.Option.class,
                     org.eclipse.collections.api.RichIterable.class,

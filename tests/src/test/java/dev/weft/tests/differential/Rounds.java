@@ -16,9 +16,11 @@ import dev.weft.tests.differential.programs.Limits;
 import dev.weft.tests.differential.programs.Locks;
 import dev.weft.tests.differential.programs.Monitors;
 import dev.weft.tests.differential.programs.OwnThreads;
+import dev.weft.tests.differential.programs.Parking;
 import dev.weft.tests.differential.programs.RandomPrograms;
 import dev.weft.tests.differential.programs.Refusals;
 import dev.weft.tests.differential.programs.Rollbacks;
+import dev.weft.tests.differential.programs.Sockets;
 import dev.weft.tests.differential.programs.State;
 import dev.weft.tests.differential.programs.StaticValues;
 import dev.weft.tests.differential.programs.Subclasses;
@@ -49,6 +51,8 @@ public final class Rounds {
     private static final List<Class<?>> CHAPTERS = List.of(
             Monitors.class,
             Interrupts.class,
+            Sockets.class,
+            Parking.class,
             Language.class,
             OwnThreads.class,
             Constructors.class,

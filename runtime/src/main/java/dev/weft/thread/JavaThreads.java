@@ -1,0 +1,100 @@
+package dev.weft.thread;
+
+import dev.weft.loop.VirtualThreads;
+import dev.weft.thread.Message.ToHead;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a {@link Thread} stand for its logical thread, wherever the head is: its state, its interrupt status and its
+ * permit for {@link LockSupport}. Each method works for any Java thread, also in a process that is in no cluster.
+ *
+ * <p>The runtime parks threads too, and a park takes the JDK's permit, whoever gave it. So the application's permits are
+ * also noted here, where only its own parks take them.
+ */
+public final class JavaThreads {
+    /** The runtime's own threads are found through their scheduler instead, which costs a call nothing. */
+    private static final Map<Thread, WeakReference<Strand>> ORDINARY = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private static final Set<Thread> PERMITS =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    /** Until the application unparks a thread, a call need not look for a permit. */
+    private static volatile boolean anyPermits;
+
+    private JavaThreads() {}
+
+    static void attached(Thread thread, Strand strand) {
+        ORDINARY.put(thread, new WeakReference<>(strand));
+    }
+
+    private static @Nullable Strand strandOf(Thread thread) {
+        if (VirtualThreads.gateOf(thread) instanceof Strand strand) {
+            return strand;
+        }
+        WeakReference<Strand> ordinary = ORDINARY.get(thread);
+        return ordinary == null ? null : ordinary.get();
+    }
+
+    /** What one thread can see of another. */
+    public record Status(Thread.State state, boolean interrupted) {}
+
+    /** Null if the thread's own methods tell the truth. If the head is on another member, this asks it. */
+    public static @Nullable Status status(Thread thread) {
+        Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
+        if (strand == null) {
+            return null;
+        }
+        CompletableFuture<Status> status;
+        try (var _ = strand.site.loop.lock()) {
+            if (strand.thread != thread || strand.death != null || !thread.isAlive()) {
+                return null;
+            }
+            status = strand.site.interrupts.requests.ask(strand);
+        }
+        return status.join();
+    }
+
+    public static void unpark(Thread thread) {
+        Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
+        if (strand == null) {
+            givePermit(thread);
+            return;
+        }
+        try (var _ = strand.site.loop.lock()) {
+            if (strand.head || strand.thread != thread || strand.death != null) {
+                givePermit(thread);
+            } else {
+                strand.site.interrupts.requests.receive(ToHead.unpark(strand.id));
+            }
+        }
+    }
+
+    /** Runs one of the JDK's parks, which returns at once if the application has given the thread a permit. */
+    public static void park(Runnable jdkPark) {
+        if (takePermit()) {
+            LockSupport.unpark(Thread.currentThread());
+            jdkPark.run();
+        } else {
+            jdkPark.run();
+            takePermit();
+        }
+    }
+
+    static void givePermit(Thread thread) {
+        anyPermits = true;
+        PERMITS.add(thread);
+        LockSupport.unpark(thread);
+    }
+
+    /** Takes the calling thread's permit from the application, if it has one. */
+    static boolean takePermit() {
+        return anyPermits && PERMITS.remove(Thread.currentThread());
+    }
+}

@@ -1,7 +1,6 @@
 package dev.weft.replication;
 
 import dev.weft.membership.View;
-import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
@@ -277,9 +276,9 @@ final class Leader implements Flusher.Copies {
         site.store.sync();
     }
 
-    /** The change is only a buffer. */
-    long write(Ref ref, byte @Nullable [] value, Change change) {
-        long stamp = replica.write(ref, value, change);
+    /** The copy has just made its next record. */
+    void wrote(Change change) {
+        long stamp = replica.stamp();
         writtenBytes += change.length() + Long.BYTES;
         for (int i = 0; i < feeds.size(); i++) {
             feeds.get(i).send(stamp, change, saved);
@@ -288,7 +287,6 @@ final class Leader implements Flusher.Copies {
         if (writtenBytes - savedBytes > AMPLE_BYTES) {
             flusher.hurry();
         }
-        return stamp;
     }
 
     void hurry() {

@@ -1,6 +1,5 @@
 package dev.weft.replication;
 
-import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.Change;
 import dev.weft.store.Store;
@@ -75,14 +74,14 @@ final class Replica {
         site.diskQueue.add(site.store.appended(), this, stamp);
     }
 
-    /** Makes the next record of this term, leaves it in the buffer, and returns its stamp. */
-    long write(Ref ref, byte @Nullable [] value, Change change) {
-        long stamp = copy.stamp() + 1;
-        copy.write(stamp, ref, value, change);
-        // The tail reads none of a huge record.
-        tail.add(stamp, change.head().array(), 0, change.length(), site.tailBytes());
-        site.diskQueue.add(site.store.appended(), this, stamp);
-        return stamp;
+    /** As {@link #append}, for a record that the copy has just made itself. */
+    void wrote(Change change) {
+        if (change.rest().length == 0) {
+            tail.add(copy.stamp(), change.head().array(), 0, change.length(), site.tailBytes());
+        } else {
+            tail = new Tail(copy.stamp());
+        }
+        site.diskQueue.add(site.store.appended(), this, copy.stamp());
     }
 
     /** Puts a full copy in this one's place. */

@@ -99,9 +99,23 @@ public final class Replicator implements Shards {
 
     @Override
     public long write(int shard, Ref ref, byte @Nullable [] value) {
-        long stamp = leader(shard).write(ref, value, change);
+        Replica replica = served(shard);
+        replica.copy().write(replica.stamp() + 1, ref, value, change);
+        return replicate(replica);
+    }
+
+    @Override
+    public long patch(int shard, Ref ref, byte[] patch) {
+        Replica replica = served(shard);
+        replica.copy().patch(replica.stamp() + 1, ref, patch, change);
+        return replicate(replica);
+    }
+
+    private long replicate(Replica replica) {
+        replica.wrote(change);
+        Objects.requireNonNull(replica.leader).wrote(change);
         change.clear();
-        return stamp;
+        return replica.stamp();
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.weft.replication;
 
 import dev.weft.model.Ref;
+import dev.weft.store.Patch;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated values of the shards that this node is primary of. Everything runs under the loop lock. */
@@ -23,6 +25,11 @@ public interface Shards {
      * The bytes sent and written follow the difference from the value before. The value may be kept, so it must never change.
      */
     long write(int shard, Ref ref, byte @Nullable [] value);
+
+    /** As {@link #write}, for the value that a {@link Patch} makes of the present one. Its cost follows the patch. */
+    default long patch(int shard, Ref ref, byte[] patch) {
+        return write(shard, ref, Patch.apply(Objects.requireNonNull(read(shard, ref)), patch));
+    }
 
     /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
     default void hurry(int shard) {}

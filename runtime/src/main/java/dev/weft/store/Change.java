@@ -71,6 +71,17 @@ public final class Change {
         old.put(Slice.of(ref.bytes()), Slice.of(value), true);
     }
 
+    /** Applies a {@link Patch} to the value in the table, and becomes that change. */
+    void patch(Table table, Ref ref, byte[] patch) {
+        clear();
+        Table.Cursor old = table.seek(ref);
+        if (!old.found()) {
+            throw new IllegalArgumentException(ref + " has no value to patch");
+        }
+        head.bytes(ref.bytes()).u8(PATCH).i32(check(old)).raw(patch, 0, patch.length);
+        applyPatch(old, Slice.of(ref.bytes()), new In(patch));
+    }
+
     /** The unsigned hash of a non-empty change's key. */
     static long hash(Slice change) {
         return Integer.toUnsignedLong(Table.hash(Slice.read(change.in())));
@@ -87,16 +98,18 @@ public final class Change {
         switch (in.u8()) {
             case DELETE -> old.remove();
             case PUT -> old.put(key, Slice.next(in, in.remaining()), keep);
-            case PATCH -> patch(old, key, in);
+            case PATCH -> {
+                if (!old.found() || in.i32() != check(old)) {
+                    throw new IllegalArgumentException("a change to " + new Ref(key.toBytes())
+                            + " was made against another value than this copy has");
+                }
+                applyPatch(old, key, in);
+            }
             default -> throw new IllegalArgumentException("malformed change: its kind is unknown");
         }
     }
 
-    private static void patch(Table.Cursor old, Slice key, In in) {
-        if (!old.found() || in.i32() != check(old)) {
-            throw new IllegalArgumentException(
-                    "a change to " + new Ref(key.toBytes()) + " was made against another value than this copy has");
-        }
+    private static void applyPatch(Table.Cursor old, Slice key, In in) {
         int length = in.count();
         Rope large = old.large();
         if (large == null && old.isSmall(length)) {

@@ -275,6 +275,17 @@ public final class LogStore implements Store, Closeable {
             checkPresent();
             lookahead.fetch();
             change.write(state.table, ref, value);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public void patch(long stamp, Ref ref, byte[] patch, Change change) {
+            checkPresent();
+            change.patch(state.table, ref, patch);
+            wrote(stamp, change);
+        }
+
+        private void wrote(long stamp, Change change) {
             state.stamp = stamp;
             log.append(RecordType.CHANGE, shard, stamp, Slice.of(change.head()), change.rest());
         }

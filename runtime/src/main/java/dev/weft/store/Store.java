@@ -116,6 +116,9 @@ public interface Store {
          */
         void write(long stamp, Ref ref, byte @Nullable [] value, Change change);
 
+        /** As {@link #write}, with a {@link Patch} of the value. One that does not fit is an IllegalArgumentException. */
+        void patch(long stamp, Ref ref, byte[] patch, Change change);
+
         /** Says that this change is about to be applied. Only speed depends on it. */
         void expect(byte[] change, int offset, int length);
 

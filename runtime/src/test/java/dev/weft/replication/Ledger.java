@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Layout;
+import dev.weft.store.Patch;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,11 @@ final class Ledger {
         int term = node.shards.term(shard);
         List<Write> writes = term(term).writes;
         writes.add(new Write(ref, value));
-        assertThat(node.shards.write(shard, ref, value)).isEqualTo(Stamp.of(term, writes.size()));
+        byte[] old = node.shards.read(shard, ref);
+        long stamp = old == null || value == null || value.length % 2 == 0
+                ? node.shards.write(shard, ref, value)
+                : node.shards.patch(shard, ref, Patch.between(old, value));
+        assertThat(stamp).isEqualTo(Stamp.of(term, writes.size()));
     }
 
     void saved(FakeNode node) {

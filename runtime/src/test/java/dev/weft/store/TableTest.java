@@ -165,6 +165,21 @@ class TableTest {
     }
 
     @Test
+    void aPatchThatDoesNotFitChangesNothing() {
+        for (int length : new int[] {200, 200_000}) {
+            byte[] value = bytes(random, length);
+            put(copy, ref(0), value);
+            byte[] longer = splice(value, length, 0, bytes(random, 20));
+            String before = Rig.describe(copy);
+            for (Ref ref : List.of(ref(0), ref(1))) {
+                assertThatIllegalArgumentException()
+                        .isThrownBy(() -> copy.patch(9, ref, Patch.between(longer, longer), new Change()));
+            }
+            assertThat(Rig.describe(copy)).isEqualTo(before);
+        }
+    }
+
+    @Test
     void aCopyTakenUnderWritesEqualsItsSource() {
         for (int i = 0; i < 1000; i++) {
             put(copy, ref(i), bytes(random, i < 20 ? 30_000 : 100));

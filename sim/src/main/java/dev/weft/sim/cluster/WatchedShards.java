@@ -67,6 +67,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public long patch(int shard, Ref ref, byte[] patch) {
+        return shards.patch(shard, ref, patch);
+    }
+
+    @Override
     public void hurry(int shard) {
         shards.hurry(shard);
     }

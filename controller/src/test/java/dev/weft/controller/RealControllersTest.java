@@ -165,7 +165,7 @@ class RealControllersTest {
         for (int thread = 1; thread <= 300; thread++) {
             ThreadId id = new ThreadId(1, thread);
             long before = view().fenceEpoch();
-            loop.execute(() -> node.condemn(id, "x".repeat(20_000)));
+            admin.condemn(id, "x".repeat(20_000), LIMIT);
             await(() -> view().stableEpoch() > before);
         }
         int leader = awaitSettled().leader();

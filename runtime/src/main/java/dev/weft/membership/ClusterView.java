@@ -73,11 +73,9 @@ public final class ClusterView implements View, Writable {
         condemnedReasons = Collections.unmodifiableMap(reasons);
         Map<Long, StuckOn> byMember = new TreeMap<>();
         Stream.concat(base.stuckOn.stream(), delta.stuck().stream()).forEach(on -> byMember.put(on.member(), on));
-        Roster live = roster;
         // An evicted member may hold its lease, and run its stuck threads, until the eviction is stable.
-        boolean fencing = delta.stableEpoch() < delta.fenceEpoch();
         stuckOn = byMember.values().stream()
-                .filter(on -> !on.threads().isEmpty() && (fencing || live.find(on.member()) != null))
+                .filter(on -> !on.threads().isEmpty() && !isFenced(on.member()))
                 .toList();
         List<Stuck> reported =
                 stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
@@ -163,6 +161,20 @@ public final class ClusterView implements View, Writable {
     /** The most recent evictions, oldest first. */
     public List<Departure> departures() {
         return departures;
+    }
+
+    /** Whether {@link #departures} still has every eviction after that epoch. */
+    public boolean remembersEvictionsAfter(long since) {
+        return departures.size() < DEPARTURES_KEPT || departures.getFirst().epoch() <= since;
+    }
+
+    /** The newest epoch up to that one which is known to have evicted a member, or 0. */
+    public long lastEvictionUpTo(long limit) {
+        return departures.stream()
+                .mapToLong(Departure::epoch)
+                .filter(evictedAt -> evictedAt <= limit)
+                .max()
+                .orElse(0);
     }
 
     @Override

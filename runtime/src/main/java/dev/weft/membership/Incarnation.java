@@ -185,7 +185,6 @@ final class Incarnation {
             return;
         }
         view = next;
-        outbox.viewChanged(next);
         owner.viewChanged(next);
         extendLease();
     }

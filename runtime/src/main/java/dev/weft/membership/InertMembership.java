@@ -1,6 +1,5 @@
 package dev.weft.membership;
 
-import dev.weft.model.ThreadId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,13 +32,7 @@ public abstract class InertMembership implements Membership {
     public void suspect(long peer) {}
 
     @Override
-    public void condemn(ThreadId thread, String reason) {}
-
-    @Override
     public void report(long epoch, List<View.Stuck> stuck) {}
-
-    @Override
-    public void awaits(List<Long> peers) {}
 
     @Override
     public void place(byte[] report) {}

@@ -1,6 +1,5 @@
 package dev.weft.membership;
 
-import dev.weft.model.ThreadId;
 import java.util.List;
 
 /** This process's place in the cluster. Every method and callback runs under the loop lock. */
@@ -26,17 +25,11 @@ public interface Membership {
     /** The connection to the peer broke. If its process is provably gone, it is evicted without waiting a lease. */
     void suspect(long peer);
 
-    /** Asks for the thread to be listed in {@link View#condemned}. Retried until it has been. */
-    void condemn(ThreadId thread, String reason);
-
     /**
      * Says that every thread that died up to this epoch has stopped here, but for the stuck ones. Retried until heard.
      * A later report replaces the stuck list, also for the same epoch.
      */
     void report(long epoch, List<View.Stuck> stuck);
-
-    /** This member's report is held up by these peers, which have not answered for its dead threads. Repeated while so. */
-    void awaits(List<Long> peers);
 
     /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
     void place(byte[] report);

@@ -7,7 +7,6 @@ import dev.weft.membership.FromController.Refuse;
 import dev.weft.membership.FromController.Wait;
 import dev.weft.membership.FromController.Welcome;
 import dev.weft.model.Address;
-import dev.weft.model.ThreadId;
 import dev.weft.net.Network;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,20 +158,8 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
-    public void condemn(ThreadId thread, String reason) {
-        if (!view.condemned().containsKey(thread)) {
-            ask(outbox -> outbox.condemn(thread, reason));
-        }
-    }
-
-    @Override
     public void report(long epoch, List<View.Stuck> stuck) {
         ask(outbox -> outbox.report(epoch, stuck));
-    }
-
-    @Override
-    public void awaits(List<Long> peers) {
-        ask(outbox -> outbox.sayOncePerTick(new ToController.Awaits(peers)));
     }
 
     @Override

@@ -1,15 +1,11 @@
 package dev.weft.membership;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.ToController.Condemn;
 import dev.weft.membership.ToController.Place;
 import dev.weft.membership.ToController.Report;
-import dev.weft.model.ThreadId;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -24,7 +20,6 @@ final class Outbox {
     private final Consumer<ToController> sender;
 
     private Report report = new Report(0, 0, List.of());
-    private final Map<ThreadId, String> condemning = new LinkedHashMap<>();
 
     /** The shard map's reports from number {@code placed} on. Those below {@code placesSent} have gone out. */
     private final List<byte[]> places = new ArrayList<>();
@@ -52,12 +47,6 @@ final class Outbox {
         }
     }
 
-    void condemn(ThreadId thread, String reason) {
-        if (condemning.putIfAbsent(thread, reason) == null) {
-            sender.accept(new Condemn(thread, reason));
-        }
-    }
-
     void place(byte[] bytes) {
         if (placesSent == placed + places.size()) {
             loop.atBatchEnd(this::sendPlaces);
@@ -80,10 +69,6 @@ final class Outbox {
         }
     }
 
-    void viewChanged(ClusterView view) {
-        condemning.keySet().removeIf(view.condemned()::containsKey);
-    }
-
     void tick(ClusterView view, long self) {
         saidThisTick.clear();
         if (placed < sentByTickBefore) {
@@ -101,7 +86,6 @@ final class Outbox {
         if (report.epoch() > view.stableEpoch() || !report.stuck().equals(view.stuckOn(self))) {
             sender.accept(report);
         }
-        condemning.forEach((thread, reason) -> sender.accept(new Condemn(thread, reason)));
     }
 
     private void sendPlaces() {

@@ -1,6 +1,5 @@
 package dev.weft.membership;
 
-import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -21,11 +20,9 @@ public sealed interface ToController extends Writable {
             case 5 -> new Complain(in.varint());
             case 6 -> new Suspect(in.varint());
             case 7 -> new Gone(ProcessId.read(in));
-            case 8 -> new Condemn(ThreadId.read(in), in.string());
             case 9 -> new Place(in.varint(), Codec.list(in, In::bytes));
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
-            case 12 -> new Awaits(Codec.numbers(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -97,14 +94,6 @@ public sealed interface ToController extends Writable {
         }
     }
 
-    /** See {@link Membership#awaits}. */
-    record Awaits(List<Long> peers) implements ToController {
-        @Override
-        public void write(Out out) {
-            Codec.numbers(Codec.tag(out, 12), peers);
-        }
-    }
-
     record Complain(long peer) implements ToController {
         @Override
         public void write(Out out) {
@@ -124,14 +113,6 @@ public sealed interface ToController extends Writable {
         @Override
         public void write(Out out) {
             process.write(Codec.tag(out, 7));
-        }
-    }
-
-    record Condemn(ThreadId thread, String reason) implements ToController {
-        @Override
-        public void write(Out out) {
-            thread.write(Codec.tag(out, 8));
-            out.string(reason);
         }
     }
 

@@ -19,7 +19,7 @@ public interface View {
     /** The newest epoch that evicted a member, condemned a thread or raised a shard's generation. All must report it. */
     long fenceEpoch();
 
-    /** Threads that died up to this epoch are fenced, so their monitors may be freed. At most {@link #fenceEpoch}. */
+    /** Members evicted up to this epoch have no lease, and the threads that needed them have stopped or are {@link #stuck}. */
     long stableEpoch();
 
     Collection<Member> members();
@@ -41,7 +41,7 @@ public interface View {
     /** Words for an error message: a recently evicted incarnation's name and why it went. */
     String describeGone(long incarnation);
 
-    /** Threads declared dead by request after {@link #stableEpoch}, with the reasons. */
+    /** Threads that an operator declared dead after {@link #stableEpoch}, with the reasons. */
     Map<ThreadId, String> condemned();
 
     /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. */

@@ -2,72 +2,87 @@ package dev.weft.thread;
 
 import dev.weft.membership.View;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Finds the threads that an eviction kills, or that others say are dead, for {@link Fence}. There may be tens of
- * thousands, so the search goes in {@link Slices}.
+ * Finds the threads that an eviction kills, for {@link Fence}. There may be tens of thousands, so the search goes in
+ * {@link Slices}.
  *
- * <p>For a thread that has not been reached yet, it is as if the view or the message were late: the member reports
- * nothing until the search is over, and others refuse any call whose footprint names the evicted member.
+ * <p>For a thread that has not been reached yet, it is as if the view were late: the member does not report that epoch
+ * until the search is over, and others refuse any call whose footprint names the evicted member.
  */
 final class Casualties {
-    private record Notice(long from, Message.Dead message) {}
-
     private final Site site;
-    private final Slices<Notice> notices;
+    private final Fence fence;
     private final Slices<Strand> search;
+
+    /** Why each member went that the search has met. */
+    private final Map<Long, String> reasons = new HashMap<>();
+
     private Collection<View.Member> members = List.of();
+    private long searchedEpoch;
 
     Casualties(Site site, Fence fence) {
         this.site = site;
-        notices = new Slices<>(site, notice -> fence.believe(notice.from, notice.message), fence::checkSoon);
-        search = new Slices<>(site, this::examine, fence::checkSoon);
+        this.fence = fence;
+        search = new Slices<>(site, this::examine, this::searchEnded);
     }
 
-    boolean areAllFound() {
-        return !search.isUnderWay() && !notices.isUnderWay();
+    /** Every thread here that the fences up to this epoch kill has been declared dead. */
+    long searchedEpoch() {
+        return searchedEpoch;
     }
 
-    void told(long from, Message.Dead message) {
-        notices.add(new Notice(from, message));
-    }
-
-    /** Whether a member has gone since the last view. */
-    boolean anyGone() {
-        return members.stream().anyMatch(member -> site.isGone(member.incarnation()));
-    }
-
-    /** A thread comes here only with a view that has all of its members, so only one that was in a view can be lost. */
-    void viewChanged(View view, boolean fenced) {
-        boolean anyGone = anyGone();
+    /**
+     * Returns whether a member has gone. A thread comes here only with a view that has all of its members, so only one
+     * that was in a view can be lost.
+     */
+    boolean viewChanged(View view) {
+        boolean anyGone = members.stream().anyMatch(member -> site.isGone(member.incarnation()));
         members = view.members();
-        if (anyGone && fenced) {
-            site.trouble.noteFault();
-            site.trouble.noteLoss();
-            search.clear();
-            search.run(site.strands.values());
+        if (view.fenceEpoch() != searchedEpoch) {
+            if (anyGone) {
+                site.trouble.noteFault();
+                site.trouble.noteLoss();
+                search.clear();
+                search.run(site.strands.values());
+            } else if (!search.isUnderWay()) {
+                searchEnded();
+            }
         }
+        return anyGone;
+    }
+
+    private void searchEnded() {
+        searchedEpoch = site.view().fenceEpoch();
+        reasons.clear();
+        fence.report();
     }
 
     private void examine(Strand strand) {
-        if (site.strands.get(strand.id) != strand) {
+        if (strand.death != null || site.strands.get(strand.id) != strand) {
             return;
         }
         long gone = goneFrom(strand);
         if (gone != 0) {
-            site.fence.lost(strand, gone);
+            fence.lost(strand, gone, reasons.computeIfAbsent(gone, site.view()::describeGone));
         } else if (strand.head) {
-            site.fence.checkAnchors(strand);
+            fence.checkAnchors(strand);
         }
     }
 
     private long goneFrom(Strand strand) {
-        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
-            if ((call.reply == null || call.enters) && site.isGone(call.target)) {
-                return call.target;
+        long named = fence.goneFrom(strand.footprint);
+        if (named != 0) {
+            return named;
+        }
+        for (Echo.Callee callee : Fence.callees(strand)) {
+            if (site.isGone(callee.member())) {
+                return callee.member();
             }
         }
-        return site.fence.goneFrom(strand.footprint);
+        return 0;
     }
 }

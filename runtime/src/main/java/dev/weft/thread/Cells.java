@@ -153,7 +153,7 @@ final class Cells {
             if (now.doubted(cell.shard)) {
                 table.remove(cell.ref); // the barrier keeps newcomers out
                 String reason = "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off";
-                cell.occupants().forEach(strand -> site.fence.killBeforeFailover(strand, reason));
+                cell.occupants().forEach(strand -> site.fence.killBeforeFailover(strand, cell.shard, reason));
                 discard(cell, reason);
             } else if (keepOnLoan(cell)) {
                 site.loans.reclaim(cell.shard);

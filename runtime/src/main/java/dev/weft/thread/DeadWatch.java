@@ -5,9 +5,9 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,9 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the threads that {@link Fence} has declared dead until they are fenced, and reports to the barrier.
  *
- * <p>A member reports an epoch only when each of its listed threads has stopped here, and on every unevicted member that
- * it told. A death that no view shows waits for the next barrier. Otherwise calls that fail because a shard is not served
- * would keep starting the very barrier afresh that the shard waits for.
+ * <p>The member reports an epoch once each thread that died here before it or of it has stopped here, or is listed as
+ * stuck. That waits for no other member and for no later death, and every thread stops or is listed within
+ * {@link #LONGEST_STUCK_NANOS}. So a member whose loop runs well enough to keep its lease also reports.
  */
 final class DeadWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DeadWatch.class);
@@ -40,13 +41,7 @@ final class DeadWatch {
     /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
     private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
 
-    private static final long LONGEST_STUCK_NANOS = 3_000 * Limits.MILLI;
-
-    /** A member that has owed a report for 2 s says twice a second whom it waits for. It names the first few. */
-    private static final long AWAITED_AFTER_NANOS = 2_000 * Limits.MILLI;
-
-    private static final long AWAITED_EVERY_NANOS = 500 * Limits.MILLI;
-    private static final int MOST_AWAITED = 8;
+    private static final long LONGEST_STUCK_NANOS = 2_000 * Limits.MILLI;
 
     private static final int LOGGED_THREADS = 5;
 
@@ -58,27 +53,27 @@ final class DeadWatch {
 
     private final Set<Strand> resting = new LinkedHashSet<>();
 
-    /** Those that keep this member from reporting, and those that it will report as stuck, as of their last review. */
-    private final Set<Strand> unaccounted = new LinkedHashSet<>();
+    /** The dead that may still run in an object or monitor here are in one of these, as of their last review. */
+    private final Set<Strand> unwinding = new HashSet<>();
 
     private final Map<Strand, View.Stuck> stuck = new LinkedHashMap<>();
 
-    /** Reviews the watched. A thread whose state changes meanwhile joins it, so at its end no review is out of date. */
+    /** Shards that are reported like those with unclaimed loans, so that nobody opens them, until the thread is fenced. */
+    private final Map<Strand, List<Long>> closedShards = new HashMap<>();
+
     private final Slices<Strand> pass;
 
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
     private final Set<ThreadId> stuckThreads = new HashSet<>();
     private List<View.Stuck> stuckInView = List.of();
-    private long reportedEpoch = -1;
-    private List<View.Stuck> reportedStuck = List.of();
+    private long stableEpoch;
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
     private long lastCheckNanos;
     private long passStartNanos;
-    private boolean owing;
-    private long tellAwaitedNanos;
     private boolean anyRuns;
     private boolean anyUnwinds;
+    private boolean anyNewlyStuck;
     private boolean attention;
 
     DeadWatch(Site site, Casualties casualties) {
@@ -88,9 +83,13 @@ final class DeadWatch {
     }
 
     /** Makes a thread that has just died notice it. */
-    void alert(Strand strand, Death death) {
+    void add(Strand strand, Death death) {
         kick(strand, death);
         setAttention(true);
+        if (mayRunInside(strand)) {
+            unwinding.add(strand);
+        }
+        reviewSoon(strand);
     }
 
     /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
@@ -101,16 +100,32 @@ final class DeadWatch {
         }
     }
 
-    /** Asks for a condemnation, unless a view shows the death already. */
-    void request(Strand strand, Death death) {
-        if (death.epoch == 0 && !death.requested && site.expelled() == null) {
-            death.requested = true;
-            site.membership.condemn(strand.id, death.reason);
-        }
+    /** A caller that is outside all objects and monitors has only the runtime's frames to leave. A client has mostly such. */
+    private static boolean mayRunInside(Strand strand) {
+        return strand.isInside()
+                && (strand.life == null
+                        || strand.frame != null
+                        || strand.filling != null
+                        || strand.anchors.length > 0
+                        || (strand.outcall != null && strand.outcall.enters)
+                        || strand.footprint.size() > 1
+                        || !strand.footprint.monitors().isEmpty());
     }
 
-    /** {@code moved} says that the fence has, or that a member has gone. */
-    void viewChanged(View view, boolean moved) {
+    void keepClosed(Strand strand, int shard) {
+        closedShards.computeIfAbsent(strand, _ -> new ArrayList<>()).add((long) shard);
+    }
+
+    void reviewSoon(Strand strand) {
+        resting.remove(strand);
+        watched.add(strand);
+        if (pass.isUnderWay()) {
+            pass.add(strand);
+        }
+        checkSoon();
+    }
+
+    void viewChanged(View view, boolean anyGone) {
         boolean stuckChanged = !view.stuck().equals(stuckInView);
         if (stuckChanged) {
             stuckInView = view.stuck();
@@ -121,25 +136,21 @@ final class DeadWatch {
                 stuckThreads.add(listed.thread());
             }
         }
-        if (moved || stuckChanged) {
-            watched.addAll(resting);
-            if (pass.isUnderWay()) {
-                pass.run(resting);
-            }
-            resting.clear();
-            if (pauseNanos() < CHECK_NANOS) {
-                check();
-            } else {
-                checkSoon();
-            }
+        if (anyGone || stuckChanged || view.stableEpoch() != stableEpoch) {
+            List.copyOf(resting).forEach(this::reviewSoon);
         }
+        stableEpoch = view.stableEpoch();
     }
 
     boolean isStuckIn(Ref ref) {
         return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.runtime.monitorNames.of(ref));
     }
 
-    void checkSoon() {
+    boolean isListedAsStuck(ThreadId thread) {
+        return stuckThreads.contains(thread);
+    }
+
+    private void checkSoon() {
         if (!checkIsNear) {
             scheduleCheck(CHECK_NANOS);
         }
@@ -150,18 +161,16 @@ final class DeadWatch {
             timer.cancel();
         }
         checkIsNear = nanos <= CHECK_NANOS;
-        timer = site.loop.schedule(Math.max(nanos, pauseNanos()), () -> {
-            checkIsNear = false;
-            check();
-        });
+        timer = site.loop.schedule(Math.max(nanos, pauseNanos()), this::check);
     }
 
     private long pauseNanos() {
-        long measured = watched.isEmpty() ? 0 : lastCheckNanos * PAUSE_PER_CHECK;
-        return Math.min(Math.max(watched.size() * PAUSE_NANOS_PER_DEAD, measured), Limits.TICK_NANOS);
+        return Math.min(
+                Math.max(watched.size() * PAUSE_NANOS_PER_DEAD, lastCheckNanos * PAUSE_PER_CHECK), Limits.TICK_NANOS);
     }
 
     private void check() {
+        checkIsNear = false;
         if (!pass.isUnderWay()) {
             passStartNanos = site.loop.nanoTime();
             anyRuns = false;
@@ -173,10 +182,18 @@ final class DeadWatch {
     private void passEnded() {
         site.rollbacks.wipeStains();
         setAttention(anyRuns && !watched.isEmpty());
-        lastCheckNanos = site.loop.nanoTime() - passStartNanos;
-        if (unaccounted.isEmpty() && casualties.areAllFound() && site.expelled() == null) {
-            report(site.view().fenceEpoch());
+        lastCheckNanos = watched.isEmpty() ? 0 : site.loop.nanoTime() - passStartNanos;
+        if (anyNewlyStuck) {
+            anyNewlyStuck = false;
+            LOG.warn(
+                    "{} dead threads have not stopped, and keep their locks until they have, such as {}",
+                    stuck.size(),
+                    stuck.keySet().stream()
+                            .limit(LOGGED_THREADS)
+                            .map(of -> of.id)
+                            .toList());
         }
+        report();
         if (!watched.isEmpty() && !checkIsNear) {
             scheduleCheck(anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
         }
@@ -193,128 +210,64 @@ final class DeadWatch {
             return; // it joined the pass twice
         }
         Death death = Objects.requireNonNull(strand.death);
-        long now = site.loop.nanoTime();
-        View view = site.view();
+        long age = site.loop.nanoTime() - death.atNanos;
         boolean inside = strand.isInside();
-        boolean overdue = now - death.atNanos > stuckNanos(strand);
-        boolean graceOver = now - death.atNanos > Limits.GRACE_NANOS;
         boolean runs = inside || (strand.life != null && strand.life.runsOn());
-        if (strand.life != null && (!runs || graceOver)) {
+        if (strand.life != null && (!runs || age > Limits.GRACE_NANOS)) {
             site.origin.failed(strand);
         }
-        if (runs && graceOver) {
+        if (runs && age > Limits.GRACE_NANOS) {
             kick(strand, death);
         }
         anyRuns |= runs;
-        anyUnwinds |= inside && !overdue;
-        if (!inside) {
-            stopped(strand, death);
-        } else if (overdue) {
-            for (; death.toldStuck < death.askers.size(); death.toldStuck++) {
-                site.send(death.askers.getLong(death.toldStuck), new Stopped(strand.id, true));
-            }
+        if (!mayRunInside(strand)) {
+            unwinding.remove(strand);
+            stuck.remove(strand);
+        } else if (age > stuckNanos(strand) && unwinding.remove(strand)) {
+            stuck.put(strand, new View.Stuck(strand.id, death.monitors));
+            anyNewlyStuck = true;
         }
-        if (death.prunedAt != view.epoch()) {
-            death.prunedAt = view.epoch();
-            death.unconfirmed.removeIf((long member) -> site.isGone(member));
-            death.stuckAt.removeIf((long member) -> site.isGone(member));
-        }
-        if (view.stableEpoch() >= death.after) {
-            request(strand, death);
-        }
-        boolean counts = death.epoch != 0 || death.holdsUpBarrier || site.expelled() != null;
-        boolean accounted = death.epoch != 0 && death.unconfirmed.isEmpty() && (!inside || overdue);
-        if (counts && !accounted) {
-            unaccounted.add(strand);
+        if (inside) {
+            anyUnwinds |= !stuck.containsKey(strand);
         } else {
-            unaccounted.remove(strand);
+            stopped(strand, death, runs);
         }
-        if (inside || !death.stuckAt.isEmpty()) {
-            if (accounted) {
-                stuck.put(strand, new View.Stuck(strand.id, death.monitors));
+    }
+
+    /** A started thread that {@code runs} on outside all shared calls stays watched, so that its polls can end it. */
+    private void stopped(Strand strand, Death death, boolean runs) {
+        site.rollbacks.stopped(strand);
+        boolean holdsAnything = site.rollbacks.awaitsFence(strand) || closedShards.containsKey(strand);
+        boolean fenced = site.expelled() != null || death.echo.advance(holdsAnything);
+        if (fenced) {
+            site.strands.remove(strand.id, strand);
+            closedShards.remove(strand);
+            site.rollbacks.fenced(strand);
+        }
+        if (!runs) {
+            watched.remove(strand);
+            if (!fenced) {
+                resting.add(strand);
             }
+        }
+    }
+
+    /** The membership sends a report only if it says something new. */
+    void report() {
+        if (site.expelled() != null) {
             return;
         }
-        stuck.remove(strand);
-        if (site.expelled() != null || (accounted && isFenced(strand, death, view))) {
-            site.strands.remove(strand.id, strand);
-            site.rollbacks.fenced(strand);
-            if (!runs) {
-                watched.remove(strand);
-            }
-        } else if (!runs) {
-            watched.remove(strand);
-            resting.add(strand);
+        long epoch = casualties.searchedEpoch();
+        for (Strand strand : unwinding) {
+            epoch = Math.min(epoch, Objects.requireNonNull(strand.death).afterEpoch);
         }
-    }
-
-    void watch(Strand strand) {
-        resting.remove(strand);
-        watched.add(strand);
-        if (pass.isUnderWay()) {
-            pass.add(strand);
-        }
-        checkSoon();
-    }
-
-    private boolean isFenced(Strand strand, Death death, View view) {
-        return view.stableEpoch() >= death.epoch && !stuckThreads.contains(strand.id);
-    }
-
-    private void report(long epoch) {
-        List<View.Stuck> list = List.copyOf(stuck.values());
-        if (epoch != reportedEpoch || !list.equals(reportedStuck)) {
-            if (!new HashSet<>(reportedStuck).containsAll(list)) {
-                LOG.warn(
-                        "{} dead threads are stuck in library code, and keep their locks until they are out, such as {}",
-                        list.size(),
-                        list.stream()
-                                .limit(LOGGED_THREADS)
-                                .map(View.Stuck::thread)
-                                .toList());
-            }
-            reportedEpoch = epoch;
-            reportedStuck = list;
-            repeatReport();
-        }
-    }
-
-    /** Says whom the report waits for, so that the barrier blames them and not this member. */
-    void tick() {
-        long now = site.loop.nanoTime();
-        if (!owing) {
-            tellAwaitedNanos = now + AWAITED_AFTER_NANOS;
-        }
-        owing = reportedEpoch != site.view().fenceEpoch();
-        if (owing && now - tellAwaitedNanos >= 0) {
-            tellAwaitedNanos = now + AWAITED_EVERY_NANOS;
-            List<Long> awaited = unaccounted.stream()
-                    .flatMap(strand -> Objects.requireNonNull(strand.death).unconfirmed.stream())
-                    .limit(Slices.SIZE)
-                    .distinct()
-                    .limit(MOST_AWAITED)
-                    .toList();
-            if (!awaited.isEmpty()) {
-                site.membership.awaits(awaited);
-            }
-        }
-    }
-
-    /** Repeats the last report, with the loans that are unclaimed now. Those grow only with a new fence. */
-    void repeatReport() {
-        List<Long> shards = site.loans.unclaimed();
-        List<View.Stuck> all = new ArrayList<>(reportedStuck);
+        Set<Long> shards = new TreeSet<>(site.loans.unclaimed());
+        closedShards.values().forEach(shards::addAll);
+        List<View.Stuck> listed = new ArrayList<>(stuck.values());
         if (!shards.isEmpty()) {
-            all.add(View.Stuck.loans(site.self, shards));
+            listed.add(View.Stuck.loans(site.self, List.copyOf(shards)));
         }
-        site.membership.report(reportedEpoch, all);
-    }
-
-    private void stopped(Strand strand, Death death) {
-        death.askers.forEach((long asker) -> site.send(asker, new Stopped(strand.id, false)));
-        death.askers.clear();
-        death.toldStuck = 0;
-        site.rollbacks.stopped(strand);
+        site.membership.report(epoch, listed);
     }
 
     private void setAttention(boolean wanted) {

@@ -1,7 +1,6 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,30 +15,10 @@ final class Death {
     /** The monitors that the thread held anywhere, as far as this member knows. */
     final List<Long> monitors;
 
-    /** The thread is fenced once this epoch is stable. 0 until a view shows the death. */
-    long epoch;
+    /** The member reports no epoch after this one until the thread has stopped here or is listed as stuck. */
+    final long afterEpoch;
 
-    /** The fence epoch when it died. A condemnation is asked for only once that is stable. */
-    long after;
-
-    boolean requested;
-
-    /** The epoch whose evicted members have been taken off the lists below. */
-    long prunedAt;
-
-    /** The barrier under way lets another node serve an object that the thread was in, so it must cover this death. */
-    boolean holdsUpBarrier;
-
-    /** Members that were told, and have not answered. */
-    final LongArrayList unconfirmed = new LongArrayList();
-
-    /** Members that answered that the thread is stuck there. */
-    final LongArrayList stuckAt = new LongArrayList();
-
-    /** Members that told this one, and await its last answer. The first {@code toldStuck} have heard "stuck". */
-    final LongArrayList askers = new LongArrayList();
-
-    int toldStuck;
+    final Echo echo;
 
     /** The thread has had its error. Written by its own Java thread. */
     volatile boolean thrown;
@@ -57,10 +36,12 @@ final class Death {
     /** The Java thread was interrupted only to wake it. */
     boolean kicked;
 
-    Death(String reason, long atNanos, List<Long> monitors) {
+    Death(String reason, long atNanos, List<Long> monitors, long afterEpoch, Echo echo) {
         this.reason = reason;
         this.atNanos = atNanos;
         this.monitors = monitors;
+        this.afterEpoch = afterEpoch;
+        this.echo = echo;
     }
 
     /** Whether a poll on the dead strand's own thread is to throw. */

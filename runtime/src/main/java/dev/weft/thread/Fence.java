@@ -5,8 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,139 +14,108 @@ import org.slf4j.LoggerFactory;
  * Declares threads dead, stops them, and frees their monitors once no part of them can run (P6, P7).
  *
  * <pre>
- * alive -> dead     its footprint or a callee is evicted; the view condemns it; a member says Dead; or this member
- *                   gives up on it. The member tells all of the footprint that it knows, and the callees.
- * dead -> listed    a view shows the death, as an eviction or, on request, a condemnation. That view's fence epoch is
- *                   the thread's. Every member with a part of the thread finds out from the same view or from Dead.
- * dead -> stopped   its Java thread has left all shared calls and monitors, or is reported stuck in library code.
- * listed and stopped -> fenced
- *                   the epoch is stable and no member reports the thread stuck. {@link Rollbacks} clears up after it.
+ * alive   -> dead      its footprint or a callee is evicted; an operator condemns it; another member says Dead; or this
+ *                      member gives up on it. The origin is told, and so are the later members of its chain
+ * dead    -> stopped   its Java thread has left all shared calls and monitors here
+ * stopped -> fenced    its {@link Echo} says that it has stopped everywhere. {@link Rollbacks} clears up after it
  * </pre>
  *
- * <p>This class makes the first two changes, and {@link DeadWatch} the others.
+ * <p>This class makes the first change, and {@link DeadWatch} the others.
  */
-final class Fence {
+final class Fence implements Echo.Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
 
-    /** Longer than a message of a condemned thread can be in flight between two members that both stay. */
-    private static final long REMEMBER_NANOS = 60_000 * Limits.MILLI;
-
     private final Site site;
-
     private final DeadWatch dead;
     private final Casualties casualties;
-    private final LinkedHashMap<ThreadId, Long> condemnedAt = new LinkedHashMap<>();
-    private long fenceEpoch = -1;
-    private long stableEpoch;
+
+    /** An eviction can bring tens of thousands of notices at once. */
+    private final Slices<Runnable> notices;
 
     Fence(Site site) {
         this.site = site;
         casualties = new Casualties(site, this);
         dead = new DeadWatch(site, casualties);
+        notices = new Slices<>(site, Runnable::run, () -> {});
     }
 
-    /** Gives up on the thread for a reason that no view shows yet. */
+    /** Gives up on the thread. */
     void kill(Strand strand, String reason) {
-        die(strand, reason, false);
+        if (strand.death == null) {
+            die(strand, reason).echo.tellOrigin();
+        }
     }
 
-    /** As {@link #kill}, for a thread in a shard whose generation has risen. */
-    void killBeforeFailover(Strand strand, String reason) {
-        Death death = die(strand, reason, false);
-        death.holdsUpBarrier = true;
-        dead.request(strand, death);
+    /** As {@link #kill}, for a thread in an object that the shard's next primary must not open until the thread is fenced. */
+    void killBeforeFailover(Strand strand, int shard, String reason) {
+        kill(strand, reason);
+        dead.keepClosed(strand, shard);
     }
 
-    private Death die(Strand strand, String reason, boolean listed) {
+    /** The view shows that a member which the thread needs is gone. */
+    void lost(Strand strand, long member, String reason) {
+        // The member that called the lost one tells the origin. Of those behind it, only the head does, to be sure.
+        Footprint footprint = strand.footprint;
+        if (strand.head || Echo.indexOf(footprint, member) > Echo.indexOf(footprint, site.self)) {
+            kill(strand, reason);
+        } else {
+            die(strand, reason);
+        }
+    }
+
+    private Death die(Strand strand, String reason) {
         Death death = strand.death;
         if (death == null) {
-            death = new Death(reason, site.loop.nanoTime(), strand.footprint.monitors());
+            Echo echo = new Echo(this, strand.id, reason);
+            death = new Death(
+                    reason, site.loop.nanoTime(), strand.footprint.monitors(), casualties.searchedEpoch(), echo);
             strand.death = death;
             LOG.debug("thread {} failed: {}", strand.id, reason);
-            tellOthers(strand, death, listed);
-            death.after = site.view().fenceEpoch();
+            echo.begin(strand.footprint, callees(strand));
             site.interrupts.arrived(strand);
             strand.wake();
-            dead.alert(strand, death);
+            dead.add(strand, death);
         }
-        if (listed && death.epoch == 0) {
-            death.epoch = site.view().fenceEpoch();
-        }
-        dead.watch(strand);
         return death;
     }
 
-    private void tellOthers(Strand strand, Death death, boolean listed) {
-        LongOpenHashSet others = new LongOpenHashSet(strand.anchors);
-        for (int i = 0; i < strand.footprint.size(); i++) {
-            others.add(strand.footprint.member(i));
-        }
+    /** A callee that has replied has no part of the thread left, unless it was asked for a monitor. */
+    static List<Echo.Callee> callees(Strand strand) {
+        List<Echo.Callee> callees = new ArrayList<>(1);
         for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
-            others.add(call.target);
-        }
-        others.remove(site.self);
-        for (long other : others) {
-            if (!site.isGone(other)) {
-                death.unconfirmed.add(other);
-                site.send(other, new Dead(strand.id, listed, death.reason));
+            if (call.reply == null || call.enters) {
+                callees.add(new Echo.Callee(call.target, call.footprint));
             }
         }
+        return callees;
     }
 
-    void told(long from, Dead message) {
-        casualties.told(from, message);
-    }
-
-    /** Takes up what {@link #told} has queued. */
-    void believe(long from, Dead message) {
-        Strand strand = site.strands.get(message.thread());
-        if (strand == null) {
-            site.send(from, new Stopped(message.thread(), false));
-        } else {
-            die(strand, message.reason(), message.listed()).askers.add(from);
-        }
-    }
-
-    void confirmed(long from, Stopped message) {
-        Strand strand = site.strands.get(message.thread());
-        if (strand != null && strand.death != null) {
-            Death death = strand.death;
-            death.unconfirmed.rem(from);
-            death.stuckAt.rem(from);
-            if (message.stuck()) {
-                death.stuckAt.add(from);
+    void told(long from, Dead notice) {
+        notices.add(() -> {
+            Strand strand = site.strands.get(notice.thread());
+            if (strand == null) {
+                Echo.answerAtOnce(this, from, notice.thread(), notice.answer());
+            } else {
+                die(strand, notice.reason()).echo.asked(from, notice.answer());
             }
-            if (death.unconfirmed.isEmpty()) {
-                dead.watch(strand);
-            }
+        });
+    }
+
+    void confirmed(long from, Stopped answer) {
+        Strand strand = site.strands.get(answer.thread());
+        if (strand != null && strand.death != null && strand.death.echo.answered(from)) {
+            dead.reviewSoon(strand);
         }
     }
 
     void viewChanged(View view) {
-        long now = site.loop.nanoTime();
-        while (!condemnedAt.isEmpty() && now - condemnedAt.firstEntry().getValue() > REMEMBER_NANOS) {
-            condemnedAt.pollFirstEntry();
-        }
-        boolean fenced = view.fenceEpoch() != fenceEpoch;
-        boolean moved = fenced || view.stableEpoch() != stableEpoch || casualties.anyGone();
-        if (fenced) {
-            view.condemned().forEach((thread, reason) -> {
-                condemnedAt.putLast(thread, now);
-                Strand strand = site.strands.get(thread);
-                if (strand != null) {
-                    die(strand, reason, true);
-                }
-            });
-        }
-        fenceEpoch = view.fenceEpoch();
-        stableEpoch = view.stableEpoch();
-        casualties.viewChanged(view, fenced);
-        dead.viewChanged(view, moved);
-    }
-
-    /** The view shows that a member that the thread needs is gone. */
-    void lost(Strand strand, long member) {
-        die(strand, site.view().describeGone(member), true);
+        view.condemned().forEach((thread, reason) -> {
+            Strand strand = site.strands.get(thread);
+            if (strand != null) {
+                kill(strand, reason);
+            }
+        });
+        dead.viewChanged(view, casualties.viewChanged(view));
     }
 
     /** An evicted member that the footprint names, or 0. */
@@ -170,11 +138,11 @@ final class Fence {
     }
 
     boolean hasFoundTheDead() {
-        return casualties.areAllFound();
+        return casualties.searchedEpoch() == site.view().fenceEpoch();
     }
 
     boolean wasCondemned(ThreadId thread) {
-        return !condemnedAt.isEmpty() && condemnedAt.containsKey(thread);
+        return site.view().condemned().containsKey(thread);
     }
 
     boolean isStuckIn(Ref ref) {
@@ -184,20 +152,38 @@ final class Fence {
     /** The member's locks may have moved already, so its threads get no grace inside them. */
     void expelled(String reason) {
         for (Strand strand : List.copyOf(site.strands.values())) {
-            die(strand, reason, true).skipHandlers = true;
+            die(strand, reason).skipHandlers = true;
+            dead.reviewSoon(strand);
         }
     }
 
-    void tick() {
-        dead.tick();
+    /** Brings the report to the barrier up to date. */
+    void report() {
+        dead.report();
     }
 
-    void checkSoon() {
-        dead.checkSoon();
+    @Override
+    public long self() {
+        return site.self;
     }
 
-    /** Repeats the last report to the barrier, with the loans that are unclaimed now. */
-    void reportLoans() {
-        dead.repeatReport();
+    @Override
+    public void send(long to, Message message) {
+        site.send(to, message);
+    }
+
+    @Override
+    public boolean isGone(long member) {
+        return site.isGone(member);
+    }
+
+    @Override
+    public long fenceEpoch() {
+        return site.view().fenceEpoch();
+    }
+
+    @Override
+    public boolean hasBarrierStopped(ThreadId thread, long epoch) {
+        return site.view().stableEpoch() >= epoch && !dead.isListedAsStuck(thread);
     }
 }

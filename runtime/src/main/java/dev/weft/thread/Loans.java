@@ -172,7 +172,7 @@ final class Loans {
         }
         if (answer.taken()) {
             claims.remove(answer.shard());
-            site.fence.reportLoans();
+            site.fence.report();
         }
         claim.sentTo = 0;
         retrySoon();

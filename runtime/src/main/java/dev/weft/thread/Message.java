@@ -27,8 +27,8 @@ sealed interface Message extends Writable {
                 new Interrupt(
                         ThreadId.read(in), in.varint(), in.varint(), Deps.read(in), Interrupt.Leg.values()[in.u8()]);
             case 3 -> new Raised(in.varint());
-            case 4 -> new Dead(ThreadId.read(in), in.bool(), in.string());
-            case 5 -> new Stopped(ThreadId.read(in), in.bool());
+            case 4 -> new Dead(ThreadId.read(in), Dead.Answer.values()[in.u8()], in.string());
+            case 5 -> new Stopped(ThreadId.read(in));
             case 6 -> new Join(in.varint(), ThreadId.read(in), in.bool());
             case 7 -> new Joined(in.varint(), Reply.read(in));
             case 8 -> new Unjoin(in.varint(), ThreadId.read(in));
@@ -204,21 +204,27 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** The thread is dead. It is {@code listed} if the sender's view shows why, so that a barrier will follow. */
-    record Dead(ThreadId thread, boolean listed, String reason) implements Message {
+    /** The thread is dead; see {@link Echo}. */
+    record Dead(ThreadId thread, Answer answer, String reason) implements Message {
+        /** When the sender wants {@link Stopped}. The order is part of the wire format. */
+        enum Answer {
+            NONE,
+            AT_ONCE,
+            WHEN_STOPPED
+        }
+
         @Override
         public void write(Out out) {
             thread.write(out.u8(4));
-            out.bool(listed).string(reason);
+            out.u8(answer.ordinal()).string(reason);
         }
     }
 
-    /** Answers {@link Dead}. If the thread is stuck, a second answer follows once it is out. */
-    record Stopped(ThreadId thread, boolean stuck) implements Message {
+    /** Answers {@link Dead}. */
+    record Stopped(ThreadId thread) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(5));
-            out.bool(stuck);
         }
     }
 

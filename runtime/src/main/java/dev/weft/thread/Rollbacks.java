@@ -50,6 +50,11 @@ final class Rollbacks {
         }
     }
 
+    /** Whether {@link #fenced} has anything to do for the stopped strand. */
+    boolean awaitsFence(Strand strand) {
+        return strand.held != null || strand.stains != null || strand.pinned != null;
+    }
+
     /** No part of the dead strand can run anywhere. May be called again. */
     void fenced(Strand strand) {
         site.cells.unpinAll(strand);

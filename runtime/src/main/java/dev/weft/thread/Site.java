@@ -262,7 +262,6 @@ final class Site implements Messenger {
         }
         setLapsed(!membership.leased());
         silences.tick();
-        fence.tick();
         notices.tick();
         ledger.tick();
         trouble.tick();

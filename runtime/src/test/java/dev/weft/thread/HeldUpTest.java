@@ -31,9 +31,8 @@ import org.junit.jupiter.api.Timeout;
 class HeldUpTest {
     private static final ThreadId VISITOR = new ThreadId(PEER, 1);
 
-    /** Otherwise calls that fail for want of a shard would keep restarting the barrier that the shard waits for. */
     @Test
-    void aDeathDuringABarrierNeitherRestartsItNorHoldsItUp() throws Exception {
+    void aDeathIsSettledWithItsCalleeAndHoldsUpNoBarrier() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             Threads.Outcome caller = node.call();
@@ -42,14 +41,14 @@ class HeldUpTest {
             node.kill(caller.thread());
             ended(caller);
             long fence = node.openBarrier();
+            assertThat(((Message.Dead) node.next(Message.Dead.class)).thread()).isEqualTo(caller.thread());
             node.awaitTicks(3);
             assertThat(node.reports).contains(fence);
-            assertThat(node.isCondemned(caller.thread())).isFalse();
+            node.underLock(site -> assertThat(site.strands).containsKey(caller.thread()));
 
-            node.endBarrier();
-            while (!node.isCondemned(caller.thread())) {
-                node.awaitTicks(1);
-            }
+            node.hear(new Message.Stopped(caller.thread()));
+            node.awaitTicks(3);
+            node.underLock(site -> assertThat(site.strands).isEmpty());
         }
     }
 

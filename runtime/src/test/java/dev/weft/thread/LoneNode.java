@@ -15,7 +15,6 @@ import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread runtime with one shard and one object, a counter. The test plays the only other member, {@link #PEER}.
- * Records are saved, and condemned threads fenced, at once unless the test holds that up.
+ * Records are saved, and barriers end, at once unless the test holds that up.
  */
 final class LoneNode implements AutoCloseable {
     static final long SELF = 1;
@@ -62,7 +61,6 @@ final class LoneNode implements AutoCloseable {
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final BlockingQueue<Message> toPeer = new LinkedBlockingQueue<>();
-    private final Map<ThreadId, String> condemned = new LinkedHashMap<>();
     private final Site site;
     private long primary = SELF;
     private long epoch = 10;
@@ -88,7 +86,7 @@ final class LoneNode implements AutoCloseable {
             case "member" -> isEvicted(arguments[0]) ? null : fake(View.Member.class, (_, _) -> "a member");
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";
-            case "condemned" -> Map.copyOf(condemned);
+            case "condemned" -> Map.of();
             case "stuck" -> List.of();
             case "members" -> Collections.nCopies(nodes, someNode);
             case "stableEpoch" -> Math.min(epoch, stableUpTo);
@@ -103,7 +101,6 @@ final class LoneNode implements AutoCloseable {
             case "leased" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "report" -> reports.add((Long) arguments[0]);
-            case "condemn" -> condemn((ThreadId) arguments[0]);
             default -> true;
         });
         Links links = fake(Links.class, (name, arguments) -> switch (name) {
@@ -129,15 +126,6 @@ final class LoneNode implements AutoCloseable {
 
     private boolean isEvicted(Object member) {
         return peerEvicted && member.equals(PEER);
-    }
-
-    private boolean condemn(ThreadId thread) {
-        loop.execute(() -> {
-            condemned.put(thread, "by the test");
-            epoch++;
-            site.viewChanged(site.view(), site.view());
-        });
-        return true;
     }
 
     private Shards shards() {
@@ -256,12 +244,6 @@ final class LoneNode implements AutoCloseable {
         try (var _ = loop.lock()) {
             stableUpTo = Long.MAX_VALUE;
             site.viewChanged(site.view(), site.view());
-        }
-    }
-
-    boolean isCondemned(ThreadId thread) {
-        try (var _ = loop.lock()) {
-            return condemned.containsKey(thread);
         }
     }
 

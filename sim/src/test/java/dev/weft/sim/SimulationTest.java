@@ -45,7 +45,7 @@ class SimulationTest {
     }
 
     @Test
-    void theBarrierEvictsOnlyTheMemberThatAllWaitFor() throws InterruptedException {
+    void aSlowMemberHoldsUpNoBarrierAndIsNotEvicted() throws InterruptedException {
         assertPasses(2, Scenario.SLOW_MEMBER);
     }
 

@@ -1,90 +1,101 @@
 package dev.weft.controller.lease;
 
-import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.Registration;
 import dev.weft.membership.ClusterView;
+import dev.weft.membership.Departure;
 import dev.weft.membership.ToController;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** On the leader: collects members' reports, and says when the newest fence is stable. */
+/**
+ * On the leader: collects members' reports, and says how far the fences are stable.
+ *
+ * <p>An epoch is stable when each older member has reported it, or was evicted at or before it and has no lease. So a later
+ * fence does not hold up an earlier one, unless it evicts a member that never reported the earlier one.
+ *
+ * <p>The barrier has no time limit, and evicts nobody. A report waits for nothing but the member's own loop, and a member
+ * whose loop does not run loses its lease.
+ */
 final class Barrier {
-    /** Longer than it takes to evict a silent member that others' reports are waiting for. */
-    private static final int REPORT_TICKS = Ticks.ofMillis(6_000);
-
-    /** Many that are slow at once are more likely overloaded than broken, and their loss would take shards' copies along. */
-    private static final int TICKS_PER_FURTHER_LAGGARD = Ticks.ofMillis(1_500);
-
-    private static final int LONGEST_TICKS = Ticks.ofMillis(30_000);
-
-    private final Watch watch;
-    private final Laggards laggards;
     private final Map<Long, ToController.Report> reports = new HashMap<>();
-    private long fenceEpoch = -1;
-    private long fencedAt;
 
-    Barrier(Watch watch) {
-        this.watch = watch;
-        laggards = new Laggards(watch);
-    }
+    /** Whether a report may have a list that the view does not show yet. */
+    private boolean anyUnlisted;
 
     void reported(long incarnation, ToController.Report report) {
         reports.merge(incarnation, report, (old, now) -> now.serial() > old.serial() ? now : old);
+        anyUnlisted = true;
     }
 
-    void awaited(long by, List<Long> peers) {
-        laggards.awaited(by, peers);
-    }
-
-    /** Ticks since this leader first saw the newest fence. */
-    long age(ClusterView view) {
-        if (view.fenceEpoch() != fenceEpoch) {
-            fenceEpoch = view.fenceEpoch();
-            fencedAt = watch.now();
-        }
-        return watch.now() - fencedAt;
-    }
-
-    /** Stuck threads come first, so that no view shows the fence as stable without them. */
+    /** Stuck threads come first, so that no view shows a fence as stable without them. */
     List<Command> verdicts(ClusterState state, Jury jury) {
         ClusterView view = state.view();
-        List<Command> verdicts = new ArrayList<>();
-        List<Long> missing = new ArrayList<>();
-        if (reports.size() > state.members().size()) {
+        List<Command> verdicts = anyUnlisted ? lists(state) : new ArrayList<>();
+        anyUnlisted = !verdicts.isEmpty();
+        if (view.stableEpoch() < view.fenceEpoch()) {
+            long stable = stableEpoch(state, jury);
+            if (stable > view.stableEpoch()) {
+                verdicts.add(new Command.StabilizeUpTo(stable, view.fenceEpoch()));
+            }
+        } else if (reports.size() > state.members().size()) {
             reports.keySet().removeIf(incarnation -> state.member(incarnation) == null);
         }
+        return verdicts;
+    }
+
+    private List<Command> lists(ClusterState state) {
+        List<Command> lists = new ArrayList<>();
         for (Registration member : state.members()) {
-            long incarnation = member.incarnation();
-            ToController.Report report = reports.get(incarnation);
+            ToController.Report report = reports.get(member.incarnation());
             // A list that the view already shows is set again: an older report may still be on its way into the log.
             if (report != null
                     && report.serial() > member.stuckSerial()
-                    && !(report.stuck().isEmpty() && view.stuckOn(incarnation).isEmpty())) {
-                verdicts.add(new Command.SetStuck(incarnation, report));
-            }
-            // Nothing reaches a member from a view older than its join, so an earlier fence finds no thread on it.
-            if (incarnation < view.fenceEpoch() && (report == null || report.epoch() < view.fenceEpoch())) {
-                missing.add(incarnation);
+                    && !(report.stuck().isEmpty()
+                            && state.view().stuckOn(member.incarnation()).isEmpty())) {
+                lists.add(new Command.SetStuck(member.incarnation(), report));
             }
         }
-        if (view.stableEpoch() == view.fenceEpoch()) {
-            laggards.clear();
-            return verdicts;
+        return lists;
+    }
+
+    private long stableEpoch(ClusterState state, Jury jury) {
+        ClusterView view = state.view();
+        long stable = view.fenceEpoch();
+        for (Registration member : state.members()) {
+            stable = Math.min(stable, reportedEpoch(member.incarnation()));
         }
-        if (missing.isEmpty() && jury.leasesOver(state.leaseWaits())) {
-            verdicts.add(new Command.Stabilize(view.fenceEpoch()));
-        } else if (age(view) > REPORT_TICKS) {
-            long most = age(view) > LONGEST_TICKS
-                    ? Long.MAX_VALUE
-                    : 1 + (age(view) - REPORT_TICKS) / TICKS_PER_FURTHER_LAGGARD;
-            laggards.among(missing, state, most)
-                    .forEach(member ->
-                            verdicts.add(new Command.Evict(member, "it did not stop its dead threads in time")));
+        for (Map.Entry<Long, Long> eviction : state.leaseWaits().entrySet()) {
+            if (!jury.isLeaseOver(eviction.getKey(), eviction.getValue())) {
+                stable = Math.min(stable, eviction.getValue() - 1);
+                stable = Math.min(stable, lastReportedEpoch(view, eviction.getKey()));
+            }
         }
-        return verdicts;
+        // A member that went without a report may have had objects on loan. Their threads die only of its own eviction.
+        for (Departure departure : view.departures().reversed()) {
+            if (departure.epoch() > stable) {
+                stable = Math.min(stable, lastReportedEpoch(view, departure.incarnation()));
+            }
+        }
+        if (stable == view.fenceEpoch()) {
+            return stable;
+        }
+        // Only an eviction's epoch is worth an entry of the log.
+        return view.remembersEvictionsAfter(view.stableEpoch()) ? view.lastEvictionUpTo(stable) : 0;
+    }
+
+    /** Nothing reaches a member from a view older than its join, so an earlier fence finds no thread on it. */
+    private long reportedEpoch(long incarnation) {
+        ToController.Report report = reports.get(incarnation);
+        return report == null ? incarnation : Math.max(incarnation, report.epoch());
+    }
+
+    /** The list of an evicted member can no longer be set, so its report counts only if the view shows that list. */
+    private long lastReportedEpoch(ClusterView view, long evicted) {
+        ToController.Report report = reports.get(evicted);
+        return report != null && report.stuck().equals(view.stuckOn(evicted)) ? reportedEpoch(evicted) : evicted;
     }
 }

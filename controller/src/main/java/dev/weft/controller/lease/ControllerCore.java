@@ -223,9 +223,7 @@ public final class ControllerCore {
         switch (message) {
             case ToController.Fetch fetch -> grants.fetch(state, session, fetch);
             case ToController.Report report -> toLeader(new PeerMessage.Reported(from, report));
-            case ToController.Awaits awaits -> toLeader(new PeerMessage.Awaited(from, awaits.peers()));
             case ToController.Complain complain -> toLeader(new PeerMessage.Complained(from, complain.peer()));
-            case ToController.Condemn condemn -> submit(new Command.Condemn(condemn.thread(), condemn.reason()));
             case ToController.Place place -> submit(new Command.Place(from, place.before(), place.reports()));
             case ToController.Leave leave ->
                 submit(

@@ -18,26 +18,15 @@ record Jury(List<Testimony> testimonies, int majority) {
     }
 
     /**
-     * Whether each lease is over. A lease needs a majority's grants; this majority has applied the eviction, so it
-     * grants no more, and its last grants have run out.
+     * Whether an evicted member's lease is over. A lease needs a majority's grants; this majority has applied the
+     * eviction, so it grants no more, and its last grants have run out.
      */
-    boolean leasesOver(Map<Long, Long> evictedAt) {
-        List<Set<Long>> leased = testimonies.stream()
-                .map(testimony -> Set.copyOf(testimony.leased()))
-                .toList();
-        for (Map.Entry<Long, Long> eviction : evictedAt.entrySet()) {
-            int sure = 0;
-            for (int i = 0; i < testimonies.size(); i++) {
-                if (testimonies.get(i).epoch() >= eviction.getValue()
-                        && !leased.get(i).contains(eviction.getKey())) {
-                    sure++;
-                }
-            }
-            if (sure < majority) {
-                return false;
-            }
-        }
-        return true;
+    boolean isLeaseOver(long incarnation, long evictedAt) {
+        return testimonies.stream()
+                        .filter(testimony -> testimony.epoch() >= evictedAt
+                                && !testimony.leased().contains(incarnation))
+                        .count()
+                >= majority;
     }
 
     private Set<Long> agreed(Function<Testimony, List<Long>> claim) {

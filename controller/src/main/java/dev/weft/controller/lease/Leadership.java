@@ -7,7 +7,6 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.LogEntry;
 import dev.weft.loop.Loop;
-import dev.weft.membership.ClusterView;
 import dev.weft.membership.Codec;
 import dev.weft.membership.Timing;
 import dev.weft.placement.Report;
@@ -16,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -36,19 +34,15 @@ final class Leadership {
 
     private static final long LONGEST_PLACING_GAP_NANOS = 300 * Timing.MILLI;
 
-    /** Only the newest fence can become stable, so a stream of condemnations gives each barrier this long to end. */
-    private static final int CONDEMN_HOLD_TICKS = Ticks.ofMillis(500);
-
     private final Loop loop;
     private final Consensus consensus;
     private final ClusterState state;
     private final Watch watch;
     private final Supplier<Jury> jury;
-    private final Barrier barrier;
+    private final Barrier barrier = new Barrier();
     private final Complaints complaints;
 
     private final SequencedSet<Command> queued = new LinkedHashSet<>();
-    private final Set<Command> condemnations = new LinkedHashSet<>();
 
     /** The tick at which the entry in flight was proposed, or 0. */
     private long inFlightSince;
@@ -64,7 +58,6 @@ final class Leadership {
         this.state = state;
         this.watch = watch;
         this.jury = jury;
-        barrier = new Barrier(watch);
         complaints = new Complaints(watch);
         nextProposalAt = loop.nanoTime();
         nextPlacingAt = nextProposalAt;
@@ -72,10 +65,8 @@ final class Leadership {
 
     void take(PeerMessage.Request request) {
         switch (request) {
-            case PeerMessage.Submit(Command.Condemn condemn) -> condemnations.add(condemn);
             case PeerMessage.Submit(Command command) -> queued.add(command);
             case PeerMessage.Reported reported -> barrier.reported(reported.incarnation(), reported.report());
-            case PeerMessage.Awaited awaited -> barrier.awaited(awaited.by(), awaited.peers());
             case PeerMessage.Complained complaint -> complaints.add(complaint);
         }
         wake();
@@ -111,12 +102,6 @@ final class Leadership {
         }
         Jury now = jury.get();
         List<Command> batch = new ArrayList<>(barrier.verdicts(state, now));
-        ClusterView view = state.view();
-        boolean barrierEnds = batch.stream().anyMatch(Command.Stabilize.class::isInstance);
-        if (view.stableEpoch() == view.fenceEpoch() || barrierEnds || barrier.age(view) >= CONDEMN_HOLD_TICKS) {
-            queued.addAll(condemnations);
-            condemnations.clear();
-        }
         int bytes = 0;
         for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {
             batch.add(next.next());

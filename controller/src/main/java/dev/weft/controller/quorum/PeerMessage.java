@@ -23,7 +23,6 @@ public sealed interface PeerMessage extends Writable {
             case 2 -> new Submit(Command.read(in));
             case 3 -> new Reported(in.varint(), ToController.Report.read(in));
             case 4 -> new Complained(in.varint(), in.varint());
-            case 5 -> new Awaited(in.varint(), Codec.numbers(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -125,13 +124,6 @@ public sealed interface PeerMessage extends Writable {
         @Override
         public void write(Out out) {
             report.writeFields(Codec.tag(out, FIRST_TAG + 3).varint(incarnation));
-        }
-    }
-
-    record Awaited(long by, List<Long> peers) implements Request {
-        @Override
-        public void write(Out out) {
-            Codec.numbers(Codec.tag(out, FIRST_TAG + 5).varint(by), peers);
         }
     }
 

@@ -18,12 +18,17 @@ public sealed interface Command extends Writable {
             case 3 -> new Depart(in.varint());
             case 4 -> new Condemn(ThreadId.read(in), in.string());
             case 5 -> new SetStuck(in.varint(), ToController.Report.read(in));
-            case 6 -> new Stabilize(in.varint());
+            case 6 -> {
+                // In format 1, only the newest fence could become stable.
+                long epoch = in.varint();
+                yield new StabilizeUpTo(epoch, epoch);
+            }
             case 7 -> new Place(in.varint(), in.varint(), Codec.list(in, In::bytes));
             case 8 -> new Drain(in.string(), in.bool());
             case 9 -> new AcceptDataLoss(in.varint());
             case 10 -> new Receipt(in.i64(), read(in));
             case 11 -> new GoOnFrom(in.varint(), in.count());
+            case 12 -> new StabilizeUpTo(in.varint(), in.varint());
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -80,11 +85,11 @@ public sealed interface Command extends Writable {
         }
     }
 
-    /** Takes effect only if that epoch is still the newest fence. */
-    record Stabilize(long epoch) implements Command {
+    /** Takes effect only if there has been no fence since, which could have voided a list that came before it. */
+    record StabilizeUpTo(long epoch, long fenceEpoch) implements Command {
         @Override
         public void write(Out out) {
-            out.u8(6).varint(epoch);
+            out.u8(12).varint(epoch).varint(fenceEpoch);
         }
     }
 

@@ -8,8 +8,8 @@ import java.util.List;
 
 /** One entry of the replicated log. An era's log starts with a {@link Start}. */
 public sealed interface LogEntry extends Writable {
-    /** Of log entries and of {@link ClusterState#write}. */
-    int FORMAT = 1;
+    /** Of log entries and of {@link ClusterState#write}. Format 1 differs only in one {@link Command}, and is read too. */
+    int FORMAT = 2;
 
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);
@@ -19,9 +19,9 @@ public sealed interface LogEntry extends Writable {
 
     static void checkFormat(In in) {
         int format = in.u8();
-        if (format != FORMAT) {
-            throw new IllegalArgumentException("the controllers' state has format " + format + ", but this Weft reads "
-                    + FORMAT + ": run the release that wrote it");
+        if (format < 1 || format > FORMAT) {
+            throw new IllegalArgumentException("the controllers' state has format " + format
+                    + ", but this Weft reads 1 to " + FORMAT + ": run the release that wrote it");
         }
     }
 

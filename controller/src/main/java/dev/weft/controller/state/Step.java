@@ -70,10 +70,10 @@ final class Step {
                 }
             }
             case Command.SetStuck set -> setStuck(set.incarnation(), set.report());
-            case Command.Stabilize stabilize -> {
-                if (stabilize.epoch() == before.fenceEpoch() && !fenced) {
-                    stableEpoch = stabilize.epoch();
-                    state.leaseWaits.clear();
+            case Command.StabilizeUpTo stabilize -> {
+                if (stabilize.fenceEpoch() == before.fenceEpoch() && !fenced) {
+                    stableEpoch = Math.max(stableEpoch, stabilize.epoch());
+                    state.leaseWaits.values().removeIf(evictedAt -> evictedAt <= stabilize.epoch());
                 }
             }
             case Command.Place place -> place(place);

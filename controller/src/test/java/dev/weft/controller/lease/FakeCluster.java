@@ -8,8 +8,11 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.MembershipClient;
 import dev.weft.membership.NodeMemory;
 import dev.weft.membership.Profile;
+import dev.weft.membership.ToController;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
+import dev.weft.net.Network;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -109,10 +112,7 @@ final class FakeCluster {
     private void checkNoLeaseOutlivesItsBarrier() {
         for (Member member : members) {
             long self = member.client.self();
-            if (!member.host.dead
-                    && member.client.leased()
-                    && self <= stable.stableEpoch()
-                    && stable.member(self) == null) {
+            if (!member.host.dead && member.client.leased() && self <= stable.stableEpoch() && stable.isFenced(self)) {
                 throw new AssertionError("incarnation " + self + " has a lease after its barrier, at " + world.now);
             }
         }
@@ -128,6 +128,7 @@ final class FakeCluster {
         int leasesRegained;
         long floor;
         String refusal;
+        private Network.Connection tool;
 
         Member(String name, String machine, boolean isNode, String digest) {
             host = world.new Host(name + "@" + machine, machine);
@@ -140,6 +141,18 @@ final class FakeCluster {
 
         View view() {
             return client.view();
+        }
+
+        void condemn(ThreadId thread) {
+            ask(ToController.Ask.Verb.CONDEMN, thread.toString());
+        }
+
+        /** Asks a follower, as an operator's tool on this member's host might. */
+        void ask(ToController.Ask.Verb verb, String subject) {
+            if (tool == null) {
+                tool = host.connect(addresses.get((status().leader() + 1) % addresses.size()), new World.Deaf());
+            }
+            tool.send(new ToController.Ask(verb, subject, "a test"));
         }
 
         boolean isStable() {
@@ -157,7 +170,7 @@ final class FakeCluster {
         @Override
         public void viewChanged(View before, View now) {
             assertThat(now.epoch()).isGreaterThan(before.epoch());
-            if (isStable() && now.stableEpoch() > stable.stableEpoch()) {
+            if (now.stableEpoch() > stable.stableEpoch()) {
                 stable = now;
             }
             if (reports) {

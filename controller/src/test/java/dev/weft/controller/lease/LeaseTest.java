@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.controller.lease.FakeCluster.Member;
 import dev.weft.membership.Codec;
 import dev.weft.membership.Departure;
+import dev.weft.membership.ToController;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
@@ -12,7 +13,6 @@ import dev.weft.placement.Report;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +107,7 @@ class LeaseTest {
         world.separate(a.host, cluster.leader());
         world.run(2_000);
         long fence = a.view().fenceEpoch();
-        a.client.condemn(new ThreadId(1, 1), "a test");
+        a.condemn(new ThreadId(1, 1));
         world.await(1_000, () -> a.view().stableEpoch() > fence);
         assertThat(a.expulsions).isEmpty();
     }
@@ -151,7 +151,7 @@ class LeaseTest {
         Set<ThreadId> seen = new HashSet<>();
         long before = b.view().epoch();
         for (int thread = 0; thread < 100; thread++) {
-            a.client.condemn(new ThreadId(1, thread), "a test");
+            a.condemn(new ThreadId(1, thread));
         }
         world.await(10, () -> {
             seen.addAll(b.view().condemned().keySet());
@@ -168,7 +168,7 @@ class LeaseTest {
         ThreadId thread = new ThreadId(1, 1);
         a.stuck = List.of(new View.Stuck(thread, List.of(-7L)));
         c.stuck = List.of(new View.Stuck(new ThreadId(1, 2), List.of()));
-        b.client.condemn(thread, "a test");
+        b.condemn(thread);
         world.await(50, () -> b.view().stableEpoch() > before);
         assertThat(b.view().stuck()).hasSize(2);
 
@@ -180,80 +180,60 @@ class LeaseTest {
     }
 
     @Test
-    void aMemberThatDoesNotReportIsEvictedAndItsLeaseWaitedOut() {
-        a.reports = false;
-        b.client.condemn(new ThreadId(1, 1), "a test");
-        world.await(6_500, () -> !a.expulsions.isEmpty());
-        assertThat(a.expulsions.getFirst()).contains("did not stop");
-        assertThat(world.await(3_000, b::isStable)).isGreaterThan(2_300);
-    }
-
-    @Test
-    void aCrowdThatDoesNotReportGetsLonger() {
-        List<Member> crowd = IntStream.range(0, 20)
-                .mapToObj(i -> cluster.client("client-" + i, "app"))
-                .toList();
-        cluster.settle();
-        crowd.forEach(member -> member.reports = false);
-        b.client.condemn(new ThreadId(1, 1), "a test");
-
-        world.run(29_000);
-        assertThat(cluster.status().evictions()).isEmpty();
-        world.await(1_500, () -> crowd.stream().noneMatch(member -> member.expulsions.isEmpty()));
-    }
-
-    @Test
-    void twoThatDoNotReportGetALittleLongerThanOne() {
+    void membersThatAreSlowToReportAreWaitedForAndStay() {
         a.reports = false;
         c.reports = false;
-        b.client.condemn(new ThreadId(1, 1), "a test");
-
-        world.run(7_000);
+        b.condemn(new ThreadId(1, 1));
+        world.run(60_000);
         assertThat(cluster.status().evictions()).isEmpty();
-        world.await(1_000, () -> !a.expulsions.isEmpty() && !c.expulsions.isEmpty());
+        assertThat(b.isStable()).isFalse();
+
+        a.client.report(a.view().fenceEpoch(), List.of());
+        c.client.report(c.view().fenceEpoch(), List.of());
+        world.await(50, b::isStable);
     }
 
     @Test
-    void aCrowdThatWaitsForOneMemberIsSparedThoughThatOneHasReported() {
-        List<Member> crowd = IntStream.range(0, 20)
-                .mapToObj(i -> cluster.client("client-" + i, "app"))
-                .toList();
-        cluster.settle();
-        List<Long> slow = List.of(a.client.self());
-        crowd.forEach(member -> member.reports = false);
-        b.client.condemn(new ThreadId(1, 1), "a test");
-
-        repeatFor(6_500, () -> crowd.forEach(member -> member.client.awaits(slow)));
-        assertThat(a.expulsions).singleElement().asString().contains("did not stop");
-        assertThat(cluster.status().evictions()).hasSize(1);
-    }
-
-    @Test
-    void oneThatAloneWaitsForAMemberThatHasReportedGoesItself() {
+    void oneThatNeverReportsHoldsTheBarrierUpOnlyWhileItHasALease() {
         a.reports = false;
-        b.client.condemn(new ThreadId(1, 1), "a test");
-
-        repeatFor(6_500, () -> a.client.awaits(List.of(b.client.self())));
-        assertThat(a.expulsions).hasSize(1);
-        assertThat(cluster.status().evictions()).hasSize(1);
+        b.condemn(new ThreadId(1, 1));
+        world.run(100);
+        cluster.isolate(a.host);
+        assertThat(world.await(3_100, b::isStable)).isGreaterThan(2_200);
     }
 
     @Test
-    void aWaitThatHasEndedBlamesNobodyAndExcusesNothing() {
-        a.reports = false;
-        b.client.condemn(new ThreadId(1, 1), "a test");
+    void aLaterEvictionDoesNotHoldUpAnEarlierOne() {
+        long first = a.client.self();
+        long second = c.client.self();
+        evictUnheard(a);
+        world.run(1_500);
+        evictUnheard(c);
 
-        repeatFor(2_500, () -> a.client.awaits(List.of(b.client.self())));
-        world.run(4_000);
-        assertThat(a.expulsions).hasSize(1);
-        assertThat(cluster.status().evictions()).hasSize(1);
+        world.await(1_500, () -> b.view().isFenced(first));
+        assertThat(b.view().isFenced(second)).isFalse();
+        assertThat(world.await(1_700, () -> b.view().isFenced(second))).isGreaterThan(1_000);
     }
 
-    private void repeatFor(int millis, Runnable action) {
-        for (int left = millis; left > 0; left -= 500) {
-            action.run();
-            world.run(500);
-        }
+    /** It may have had an object of the first one's shards on loan, and that object's threads die only with it. */
+    @Test
+    void unlessItTakesAMemberThatNeverReportedTheEarlierOne() {
+        long first = a.client.self();
+        c.reports = false;
+        evictUnheard(a);
+        world.run(1_500);
+        evictUnheard(c);
+
+        world.await(3_100, () -> b.view().isFenced(first));
+        assertThat(b.isStable()).isTrue();
+    }
+
+    /** The member does not hear of it, so its whole lease is waited out. */
+    private void evictUnheard(Member member) {
+        long incarnation = member.client.self();
+        cluster.isolate(member.host);
+        b.ask(ToController.Ask.Verb.EVICT, Long.toString(incarnation));
+        world.await(50, () -> b.view().member(incarnation) == null);
     }
 
     @Test

@@ -274,7 +274,7 @@ final class World {
         }
     }
 
-    private static final class Deaf implements Network.Receiver {
+    static final class Deaf implements Network.Receiver {
         @Override
         public void received(In frame) {}
 

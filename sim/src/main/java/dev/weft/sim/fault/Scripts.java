@@ -86,7 +86,7 @@ public final class Scripts {
         });
     }
 
-    /** Two nodes die in turn, and every member has a thread to stop on one that is too slow to answer. Only it must go. */
+    /** Two nodes die in turn, and every member has a thread to stop on one that is too slow to answer. It delays no barrier, and stays. */
     public void slowMember() {
         List<Ref> objects = objectsApart(3);
         List<MemberHost> struck = objects.stream().map(this::owner).toList();
@@ -97,15 +97,16 @@ public final class Scripts {
             }
         }
         MemberHost slow = struck.getFirst();
-        long incarnation = stack(slow).membership.self();
+        mustStay(slow);
+        long first = stack(struck.get(1)).membership.self();
+        long second = stack(struck.get(2)).membership.self();
         faults.after(3 * SECOND, () -> {
             faults.strike(Fault.BACKLOG, List.of(slow), 35 * SECOND, stack(slow).links::hold);
             kill(struck.get(1), 35 * SECOND);
         });
         faults.after(5 * SECOND, () -> kill(struck.get(2), 33 * SECOND));
-        faults.after(
-                18 * SECOND,
-                () -> expect(view().isFenced(incarnation), "Progress", "the barrier still waits for " + slow));
+        faults.after(7 * SECOND, () -> expect(view().isFenced(first), "Progress", "the barrier waits for " + slow));
+        faults.after(9 * SECOND, () -> expect(view().isFenced(second), "Progress", "the barrier waits for " + slow));
     }
 
     /** The controllers stall for so long that every lease lapses, but not for so long that a member gives up. */

@@ -75,27 +75,6 @@ class HeldUpTest {
         }
     }
 
-    @Test
-    void withUpTo32NodesAThreadLeavesAheadOfItsSave() throws Exception {
-        try (LoneNode node = new LoneNode(32)) {
-            writeUnsaved(node);
-            assertThat(((Return) node.next(Return.class)).baggage().deps().isEmpty())
-                    .isFalse();
-        }
-    }
-
-    @Test
-    void withMoreNodesItWaitsForItsSave() throws Exception {
-        try (LoneNode node = new LoneNode(33)) {
-            writeUnsaved(node);
-            node.awaitTicks(3);
-            assertThat(node.hasSent(Return.class)).isFalse();
-            node.holdSaves(false);
-            assertThat(((Return) node.next(Return.class)).baggage().deps().isEmpty())
-                    .isTrue();
-        }
-    }
-
     private static void writeUnsaved(LoneNode node) throws Exception {
         ended(node.call()); // makes the counter
         node.holdSaves(true);

@@ -2,6 +2,7 @@ package dev.weft.placement;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +50,21 @@ public final class Layout implements ShardMap {
     @Override
     public boolean doubted(int shard) {
         return entries[shard].doubted();
+    }
+
+    @Override
+    public boolean isRecovering(int shard) {
+        return !entries[shard].serving() && entries[shard].giver() == Node.NONE;
+    }
+
+    @Override
+    public boolean lacksQuorum(int shard) {
+        IntList voters = entries[shard].voters();
+        int live = 0;
+        for (int i = 0; i < voters.size(); i++) {
+            live += incarnation(voters.getInt(i)) == 0 ? 0 : 1;
+        }
+        return live < Entry.quorum(voters.size());
     }
 
     public Entry entry(int shard) {

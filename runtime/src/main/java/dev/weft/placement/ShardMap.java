@@ -22,6 +22,16 @@ public interface ShardMap {
      */
     int generation(int shard);
 
+    /** Whether service was broken off, and has not begun again. */
+    default boolean isRecovering(int shard) {
+        return false;
+    }
+
+    /** Whether too few of the shard's copies are on members for a write to be saved. */
+    default boolean lacksQuorum(int shard) {
+        return false;
+    }
+
     /** Whether the shard is recovering from a loss of data or of the map, so that its history may not be the one known here. */
     default boolean doubted(int shard) {
         return false;

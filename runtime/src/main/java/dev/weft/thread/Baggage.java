@@ -10,7 +10,7 @@ import dev.weft.wire.Writable;
  * @param interrupted the interrupt status
  * @param permit whether the application has unparked the thread; see {@link JavaThreads}
  * @param loading whether the call was made to load an object's state
- * @param watched see {@link Strand#watched}
+ * @param progressMillis see {@link Progress}
  * @param contended see {@link Strand#contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param reports see {@link HeadReports.Trail#count}
@@ -22,7 +22,7 @@ record Baggage(
         boolean interrupted,
         boolean permit,
         boolean loading,
-        boolean watched,
+        int progressMillis,
         int contended,
         long[] raised,
         int reports,
@@ -36,10 +36,10 @@ record Baggage(
         int flags = in.count();
         return new Baggage(
                 (flags & 1) != 0,
-                (flags & 8) != 0,
-                (flags & 2) != 0,
                 (flags & 4) != 0,
-                flags >>> 4,
+                (flags & 2) != 0,
+                in.count(),
+                flags >>> 3,
                 readNumbers(in),
                 in.count(),
                 in.count(),
@@ -49,7 +49,8 @@ record Baggage(
 
     @Override
     public void write(Out out) {
-        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (watched ? 4 : 0) | (permit ? 8 : 0) | (contended << 4));
+        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (permit ? 4 : 0) | (contended << 3));
+        out.varint(progressMillis);
         writeNumbers(out, raised);
         deps.write(out.varint(reports).varint(awayMillis));
         writeNumbers(out, anchors);

@@ -41,7 +41,7 @@ final class Calls {
         route.begin();
         try {
             for (int bounces = 0; ; bounces++) {
-                strand.await(route::setOut);
+                strand.await(route::find);
                 if (route.isHere()) {
                     return site.operations.run(strand, op, route, payload);
                 }
@@ -100,8 +100,7 @@ final class Calls {
             }
             Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
             strand.outcall = call;
-            site.silences.count(target, 1);
-            int delay = site.deadlines.leaving(strand, route);
+            int delay = route.delayMillis();
             strand.deps = strand.deps.filter(site.ledger.unsaved);
             Baggage baggage = strand.depart();
             sendHead(
@@ -120,7 +119,6 @@ final class Calls {
             strand.outcall = call.outer;
             // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
             strand.footprint.truncate(entered ? call.footprint : call.footprintBefore);
-            site.silences.count(call.target, -1);
             strand.incoming = null;
             if (entered) {
                 strand.footprint.push(call.target, strand.nameOf(route.ref));
@@ -131,6 +129,7 @@ final class Calls {
     private void sendHead(Strand strand, long to, Message message) {
         site.send(to, message);
         site.notices.sent(to, strand.deps);
+        site.heartbeats.sent(strand, to);
         if (strand.isUrgent()) {
             site.loop.expectUrgent();
         }
@@ -142,11 +141,10 @@ final class Calls {
             return;
         }
         strand.outcall.reply = message.reply();
-        site.silences.returned(from, strand.id);
         if (strand.held != null) {
             site.willUse(strand.held.ref); // its release probably comes next
         }
-        warnIfOverloaded(strand, message.baggage());
+        warnIfOverloaded(strand);
         site.ledger.expect(message.baggage().deps(), true);
         strand.arrive(message.baggage());
 
@@ -155,7 +153,7 @@ final class Calls {
 
     void called(long from, Call call) {
         Strand strand = site.strands.get(call.thread());
-        if (strand == null ? site.fence.wasCondemned(call.thread()) : strand.death != null) {
+        if (strand != null && strand.death != null) {
             return;
         }
         if (site.fence.goneFrom(call.footprint()) != 0) {
@@ -169,7 +167,7 @@ final class Calls {
         strand.incoming = call;
         site.willUse(call.ref());
         strand.caller = from;
-        warnIfOverloaded(strand, call.baggage());
+        warnIfOverloaded(strand);
 
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
@@ -200,12 +198,9 @@ final class Calls {
     }
 
     /** Overload is met where threads start, so a thread's origin hears of it. */
-    private void warnIfOverloaded(Strand strand, Baggage baggage) {
+    private void warnIfOverloaded(Strand strand) {
         if (!isOverloadedForLong()) {
             return;
-        }
-        if (baggage.watched()) {
-            site.trouble.queues(strand);
         }
         long origin = strand.id.origin();
         if (warned.add(origin)) {

@@ -44,8 +44,6 @@ final class Casualties {
         members = view.members();
         if (view.fenceEpoch() != searchedEpoch) {
             if (anyGone) {
-                site.trouble.noteFault();
-                site.trouble.noteLoss();
                 search.clear();
                 search.run(site.strands.values());
             } else if (!search.isUnderWay()) {

@@ -14,7 +14,6 @@ final class CurrentSite {
     private final Loop loop;
     private final List<Thread> awaitingSite = new ArrayList<>();
     private @Nullable Site site;
-    private boolean expelledBefore;
     private boolean closed;
     private String lastExpulsion = "this process has not joined the cluster";
 
@@ -24,15 +23,11 @@ final class CurrentSite {
 
     void begin(Site joined) {
         site = joined;
-        if (expelledBefore) {
-            joined.trouble.noteLoss();
-        }
         awaitingSite.forEach(LockSupport::unpark);
     }
 
     void end(String reason) {
         lastExpulsion = reason;
-        expelledBefore = true;
         ifPresent(ended -> ended.expel(reason));
         site = null;
     }

@@ -1,161 +1,232 @@
 package dev.weft.thread;
 
-import dev.weft.thread.Message.Chase;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import dev.weft.link.Links;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.Message.Heartbeat;
+import dev.weft.thread.Message.Ping;
+import dev.weft.thread.Message.Unserved;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends in time a call that a fault holds up (P6). The search for an owner, a new connection, a cold node's queue and a
- * save may each stay within their own limit, and still add up to more than a caller is promised.
+ * On a thread's origin: fails the thread if faults hold up its call for 4 s (P6). Most errors come sooner, from an eviction.
+ * This needs no controller, and holds whatever becomes of the members in between.
  *
- * <p>Only the member that has the head knows whether a call is slow because the application makes it so. So a call that
- * is delayed, or that leaves during {@link Trouble} or just before its first sign, is <em>timed</em>: its thread fails 4 s after
- * the call began, unless by then it has returned with its saves, or {@link Vouchers} have lifted the deadline. That covers
- * all the calls that it leads to, and holds whatever becomes of the members in between. Other calls cost nothing here.
+ * <p>A call fails when 4 s have passed since it began and since {@link Heartbeats} last said that its head was getting on,
+ * or when a member of the chain in that heartbeat has not been heard for 4 s. Load must fail nobody, so those 4 s do not
+ * run while this member, or one that has its threads, is short of CPU.
+ *
+ * <p>Threads that queue for a lock would each wait their 4 s in turn for a shard that is out of service. So a thread that
+ * meets a {@linkplain Outages#isLong long outage} loses all excuses, and fails 4 s after its call began.
  */
 final class Deadlines {
-    /** A call that a fault held up from its start is younger than this at the first sign. */
-    private static final long HINDSIGHT_NANOS = 2_000 * Limits.MILLI;
+    /** A busy member says so once a period. */
+    private static final long BUSY_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
-    /** It counts as no older than this, so that it can outlast a pause and be vouched for. Its error still comes in 5 s. */
-    private static final long OLDEST_NANOS = 1_500 * Limits.MILLI;
+    /** A head is first reported at most this long after it passed a member, which may have been silent since. */
+    private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
-    /** This leaves the oldest of those calls time to be vouched for. */
-    private static final long LOOK_BACK_WITHIN_NANOS = 300 * Limits.MILLI;
+    /** The chain of a thread that is getting on is named more often than this. */
+    private static final long NAMED_NANOS = 2 * Heartbeats.PERIOD_NANOS;
 
-    /** A call that has met this much overload, and no recovery, is only slow. */
-    private static final long OVERLOAD_NANOS = 1_500 * Limits.MILLI;
+    private static final int NO_SHARD = -1;
+
+    /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
+    static final class Watch {
+        private final Route call;
+        private long progressAt;
+        private long[] chain = Baggage.NONE;
+        private int unservedShard = NO_SHARD;
+        private long unservedAt;
+
+        private Watch(Route call, long progressAt) {
+            this.call = call;
+            this.progressAt = progressAt;
+        }
+    }
+
+    /** A member that heartbeats name. Times are by {@link #clock}. */
+    private static final class Peer {
+        private long heardAt;
+        private long namedAt;
+        private long pingedAt;
+    }
 
     private final Site site;
+    private final Pulse pulse;
+    private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongOpenHashSet silent = new LongOpenHashSet();
 
-    private final Map<Strand, List<Route>> timed = new LinkedHashMap<>();
+    /** Calls that may fall due before the next scan. */
+    private final Set<Strand> near = new LinkedHashSet<>();
 
-    private boolean wasTroubled;
-    private long firstSignNanos;
+    private long excusedNanos;
+    private long busyUntilNanos;
 
-    /** Whether the calls that left just before this trouble have yet to be timed. */
-    private boolean owesLookBack;
-
-    Deadlines(Site site) {
+    Deadlines(Site site, Pulse pulse) {
         this.site = site;
+        this.pulse = pulse;
+        busyUntilNanos = site.loop.nanoTime();
     }
 
-    /** The call is about to leave. Returns its delay in milliseconds. */
-    int leaving(Strand strand, Route route) {
-        int delay = route.delayMillis();
-        if (needsTiming(route, delay)) {
-            site.trouble.waited(delay * Limits.MILLI);
-            time(strand, route);
+    /** It stands still under load, and while this process is paused. */
+    private long clock() {
+        return site.loop.nanoTime() - excusedNanos;
+    }
+
+    void heard(long from, Heartbeat heartbeat) {
+        long now = clock();
+        if (heartbeat.busy()) {
+            busyUntilNanos = site.loop.nanoTime() + BUSY_NANOS;
         }
-        return delay;
-    }
-
-    /** The call is about to run on this member. One that is part of a timed call needs no deadline of its own. */
-    void staying(Strand strand, Route route) {
-        int delay = route.delayMillis();
-        if (needsTiming(route, delay) && !isTimed(strand)) {
-            time(strand, route);
-            site.vouchers.watch(strand, delay);
-        }
-    }
-
-    private boolean needsTiming(Route route, int delayMillis) {
-        return (delayMillis > 0 || site.trouble.isOn()) && !route.op.isForShard();
-    }
-
-    private void time(Strand strand, Route route) {
-        List<Route> routes = timed.computeIfAbsent(strand, _ -> new ArrayList<>(1));
-        routes.removeIf(earlier -> earlier == route || !runs(earlier));
-        routes.add(route);
-        if (!route.timed) {
-            route.timed = true;
-            route.overloadedBefore = site.trouble.overloadedNanos();
-        }
-        strand.watched = true;
-    }
-
-    private static boolean runs(Route route) {
-        return route.timed && !route.ended;
-    }
-
-    boolean isTimed(Strand strand) {
-        return timed.getOrDefault(strand, List.of()).stream().anyMatch(Deadlines::runs);
-    }
-
-    void lift(Strand strand) {
-        timed.getOrDefault(strand, List.of()).forEach(route -> route.timed = false);
-    }
-
-    void tick() {
-        long now = site.loop.nanoTime();
-        lookBack(now);
-        timed.entrySet().removeIf(of -> {
-            of.getValue().removeIf(route -> isSettled(of.getKey(), route, now));
-            return of.getValue().isEmpty();
-        });
-    }
-
-    /** Threads that a loss kills need no chase, and may be most, so they are found first. */
-    private void lookBack(long now) {
-        boolean troubled = site.trouble.isOn();
-        if (troubled && !wasTroubled) {
-            firstSignNanos = now;
-            owesLookBack = true;
-        }
-        wasTroubled = troubled;
-        if (owesLookBack && (site.fence.hasFoundTheDead() || now - firstSignNanos >= LOOK_BACK_WITHIN_NANOS)) {
-            owesLookBack = false;
-            Slices.scan(site, this::chaseIfYoung, () -> {});
-        }
-    }
-
-    private void chaseIfYoung(Strand strand) {
-        Route oldest = null;
-        for (Route at = strand.route; at != null && firstSignNanos - at.sinceNanos < HINDSIGHT_NANOS; at = at.outer) {
-            oldest = at;
-        }
-        if (oldest != null && !oldest.timed && strand.death == null && needsTiming(oldest, 0)) {
-            oldest.reprieveNanos = Math.max(0, firstSignNanos - oldest.sinceNanos - OLDEST_NANOS);
-            time(strand, oldest);
-            site.vouchers.chased(new Chase(strand.id));
-        }
-    }
-
-    private boolean isSettled(Strand strand, Route route, long now) {
-        if (!runs(route) || strand.death != null) {
-            return true;
-        }
-        if (now - route.dueNanos() <= 0) {
-            // This member may be the next to fail, so the origin must keep the time too.
-            if (strand.outcall != null) {
-                site.trouble.holdsUp(strand, site.links.overdueNanos(strand.outcall.target));
+        long[] heads = heartbeat.heads();
+        for (int start = 0, end; start < heads.length; start = end + 1) {
+            end = start + 1;
+            while (heads[end] != 0) {
+                end++;
             }
+            Watch watch = watch(site.strands.get(new ThreadId(site.self, heads[start])));
+            if (watch != null) {
+                gotOn(watch, Arrays.copyOfRange(heads, start + 1, end), now);
+            }
+        }
+        Peer peer = peers.get(from);
+        if (peer != null) {
+            peer.heardAt = now;
+            silent.remove(from);
+        }
+    }
+
+    private void gotOn(Watch watch, long[] chain, long now) {
+        for (long member : chain) {
+            Peer peer = peers.get(member);
+            if (peer == null) {
+                peer = new Peer();
+                peer.heardAt = now - Math.min(now - watch.progressAt, FIRST_REPORT_NANOS);
+                peer.pingedAt = peer.heardAt;
+                peers.put(member, peer);
+            }
+            peer.namedAt = now;
+        }
+        watch.chain = chain;
+        watch.progressAt = now;
+        if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+            watch.unservedShard = NO_SHARD;
+        }
+    }
+
+    void told(Unserved unserved) {
+        Strand strand = site.strands.get(unserved.thread());
+        Watch watch = watch(strand);
+        if (strand != null && watch != null) {
+            watch.unservedShard = unserved.shard();
+            watch.unservedAt = clock();
+            examine(strand);
+        }
+    }
+
+    /** Null unless this is the origin of a living thread that is in a call. */
+    private @Nullable Watch watch(@Nullable Strand strand) {
+        if (strand == null || strand.life == null || strand.death != null) {
+            return null;
+        }
+        Route call = strand.route;
+        while (call != null && call.outer != null) {
+            call = call.outer;
+        }
+        Watch watch = strand.deadline;
+        if (watch == null || watch.call != call) {
+            // A call is seen within a period. If it seems older, this process was paused.
+            watch = call == null ? null : new Watch(call, clock() - Math.min(age(call), mostUnseenNanos(call)));
+            strand.deadline = watch;
+        }
+        return watch;
+    }
+
+    private long age(Route call) {
+        return site.loop.nanoTime() - call.sinceNanos;
+    }
+
+    private long mostUnseenNanos(Route call) {
+        boolean paused = pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
+        return paused || pulse.isBusy() ? Heartbeats.PERIOD_NANOS : Long.MAX_VALUE;
+    }
+
+    boolean isIdle() {
+        return peers.isEmpty();
+    }
+
+    /** Call for each thread of this origin once a period. */
+    void examine(Strand strand) {
+        if (mayFallDue(strand)) {
+            near.add(strand);
+        }
+    }
+
+    /** {@code elapsed} is the time since the last tick. */
+    void tick(long elapsed) {
+        long real = site.loop.nanoTime();
+        if (pulse.isBusy() || busyUntilNanos - real > 0 || pulse.thawedNanos(real) == real) {
+            excusedNanos += elapsed;
+        }
+        int silentBefore = silent.size();
+        long now = clock();
+        peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
+        if (silent.size() > silentBefore) {
+            Slices.scan(site, this::examine, () -> {});
+        }
+        near.removeIf(strand -> !mayFallDue(strand));
+    }
+
+    private boolean keepWatching(long member, Peer peer, long now) {
+        if (now - peer.namedAt > NAMED_NANOS || site.isGone(member)) {
+            silent.remove(member);
             return false;
         }
-        route.timed = false;
-        if (!onlyAwaitsItsTurn(strand, route) && !isSlowedByOverload(route)) {
-            site.fence.kill(strand, "a call to " + route.ref + " was held up for 4 s by a failure" + where(route));
+        if (now - peer.heardAt > Limits.PATIENCE_NANOS) {
+            silent.add(member);
+        }
+        // A member with a head of this origin's speaks by itself, a tick late at most.
+        if (now - Math.max(peer.heardAt, peer.pingedAt) > Heartbeats.PERIOD_NANOS + Limits.TICK_NANOS) {
+            peer.pingedAt = now;
+            site.send(member, Links.Lane.URGENT, new Ping());
         }
         return true;
     }
 
-    private boolean onlyAwaitsItsTurn(Strand strand, Route route) {
-        boolean answered =
-                strand.head && strand.route == route && strand.incoming == null && route.owner != 0 && !route.isHere();
-        Strand.Outcall call = strand.outcall;
-        boolean inCallback = call != null && call.reply == null && call.target == route.owner;
-        return answered && !inCallback && Vouchers.isQueued(strand) && !strand.deps.any(site.ledger.unsaved);
+    /** Fails the thread if it is due. Otherwise returns whether it may be before it is next examined. */
+    private boolean mayFallDue(Strand strand) {
+        Watch watch = watch(strand);
+        if (watch == null) {
+            return false;
+        }
+        long used = watch.unservedShard == NO_SHARD ? clock() - watch.progressAt : age(watch.call);
+        String reason = used > Limits.PATIENCE_NANOS ? whyLate(watch) : silence(watch);
+        if (reason != null) {
+            site.fence.kill(strand, reason);
+        }
+        return reason == null && used > Limits.PATIENCE_NANOS - BUSY_NANOS;
     }
 
-    private boolean isSlowedByOverload(Route route) {
-        return site.trouble.overloadedNanos() - route.overloadedBefore >= OVERLOAD_NANOS
-                && !site.trouble.wasRecoveringAt(route.sinceNanos);
+    private @Nullable String silence(Watch watch) {
+        for (int i = 0; i < watch.chain.length && !silent.isEmpty(); i++) {
+            if (silent.contains(watch.chain[i])) {
+                return site.nameOf(watch.chain[i]) + " has not answered " + site.nameOf(site.self) + " for 4 s";
+            }
+        }
+        return null;
     }
 
-    private String where(Route route) {
-        long owner = route.owner;
-        return owner == 0 ? "" : site.isGone(owner) ? ": " + site.nameOf(owner) : "; it went to " + site.nameOf(owner);
+    private String whyLate(Watch watch) {
+        if (watch.unservedShard != NO_SHARD) {
+            return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
+        }
+        long owner = watch.call.owner;
+        return "a call to " + watch.call.ref + " was held up for 4 s by a failure"
+                + (owner == 0 ? "" : (site.isGone(owner) ? ": " : "; it went to ") + site.nameOf(owner));
     }
 }

@@ -137,14 +137,6 @@ final class Fence implements Echo.Cluster {
         }
     }
 
-    boolean hasFoundTheDead() {
-        return casualties.searchedEpoch() == site.view().fenceEpoch();
-    }
-
-    boolean wasCondemned(ThreadId thread) {
-        return site.view().condemned().containsKey(thread);
-    }
-
     boolean isStuckIn(Ref ref) {
         return dead.isStuckIn(ref);
     }

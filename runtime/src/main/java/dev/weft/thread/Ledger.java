@@ -428,6 +428,10 @@ final class Ledger {
         }
     }
 
+    boolean isIdle() {
+        return watches.isEmpty();
+    }
+
     void tick() {
         long now = site.loop.nanoTime();
         for (int shard : watches.keySet().toIntArray()) {
@@ -448,7 +452,7 @@ final class Ledger {
         if (vigil.strand.vigil != vigil || vigil.strand.death != null) {
             return true;
         }
-        site.trouble.holdsUp(vigil.strand, now - vigil.sinceNanos);
+        site.heartbeats.waitsFor(vigil.strand, shard);
         if (now - vigil.sinceNanos > Limits.PATIENCE_NANOS) {
             long primary = site.view().shards().primary(shard);
             String where = primary == 0 ? "shard " + shard : site.nameOf(primary);

@@ -24,7 +24,7 @@ final class Limits {
 
     static final long TICK_NANOS = 100 * MILLI;
 
-    /** A silent callee, or a save that does not end, fails its callers after this. With a tick and the grace, under 5 s. */
+    /** A call that faults hold up, or a save that does not end, fails its thread after this. With a tick and the grace, under 5 s. */
     static final long PATIENCE_NANOS = 4_000 * MILLI;
 
     /** How long a call looks for an owner. One that turns up late may be cold, and the call must still end in 5 s. */

@@ -224,7 +224,7 @@ final class Loans {
             return true;
         }
         long waited = site.loop.nanoTime() - request.madeNanos;
-        site.trouble.holdsUp(strand, waited);
+        site.heartbeats.waitsFor(strand, request.cell.shard);
         if (waited > Limits.PATIENCE_NANOS) {
             site.fence.kill(strand, request.cell.ref + " cannot be saved: too few of its copies take writes");
             strand.checkAlive();

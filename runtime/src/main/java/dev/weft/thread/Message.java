@@ -40,10 +40,9 @@ sealed interface Message extends Writable {
             case 14 -> new Overloaded();
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
-            case 17 -> new Underway(ThreadId.read(in));
-            case 29 -> new Doubt(ThreadId.read(in), in.varint(), in.count());
-            case 30 -> new Chase(ThreadId.read(in));
-            case 31 -> new Troubled();
+            case 29 -> new Heartbeat(in.bool(), Baggage.readNumbers(in));
+            case 30 -> new Ping();
+            case 31 -> new Unserved(ThreadId.read(in), in.count());
             case 40 -> new Report(ThreadId.read(in), in.count(), Baggage.readNumbers(in));
             case 41 -> new Retract(Baggage.readNumbers(in));
             case 42 -> new Redirect(in.varint(), in.varint());
@@ -82,36 +81,33 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To a watched thread's callers: what takes time now is the application. See {@link Vouchers}. */
-    record Underway(ThreadId thread) implements Message {
+    /**
+     * To an origin; see {@link Heartbeats}.
+     *
+     * @param busy the sender is slow with that origin's threads because of its load
+     * @param heads for each thread that is getting on: its number, the other members of its chain, and 0
+     */
+    record Heartbeat(boolean busy, long[] heads) implements Message {
         @Override
         public void write(Out out) {
-            thread.write(out.u8(17));
+            Baggage.writeNumbers(out.u8(29).bool(busy), heads);
         }
     }
 
-    /** Towards a thread's head: one of its calls is timed from now on. */
-    record Chase(ThreadId thread) implements Message {
+    /** From an origin: asks for a {@link Heartbeat}, if only an empty one. */
+    record Ping() implements Message {
         @Override
         public void write(Out out) {
-            thread.write(out.u8(30));
+            out.u8(30);
         }
     }
 
-    /** To the thread's origin: the sender's callee has been silent for that long. With 0, it takes that back. */
-    record Doubt(ThreadId thread, long callee, int silentMillis) implements Message {
+    /** To the thread's origin: it waits for a shard that has long been out of service. */
+    record Unserved(ThreadId thread, int shard) implements Message {
         @Override
         public void write(Out out) {
-            thread.write(out.u8(29));
-            out.varint(callee).varint(silentMillis);
-        }
-    }
-
-    /** To a caller: calls are held up here, so time them. */
-    record Troubled() implements Message {
-        @Override
-        public void write(Out out) {
-            out.u8(31);
+            thread.write(out.u8(31));
+            out.varint(shard);
         }
     }
 

@@ -97,6 +97,7 @@ final class Origin {
         strand.life = new Life(strand.id, isOrdinary, name, site.loop.nanoTime());
         strand.head = true;
         site.strands.put(strand.id, strand);
+        site.keepTicking();
         return strand;
     }
 

@@ -24,18 +24,6 @@ final class Route {
     /** The operation on this member that this one is part of. */
     final @Nullable Route outer;
 
-    /** See {@link Deadlines}. */
-    boolean timed;
-
-    /** {@link Trouble#overloadedNanos} when the timing began. */
-    long overloadedBefore;
-
-    /** Extra time, for a call that is timed in hindsight. */
-    long reprieveNanos;
-
-    /** Written by the strand's own thread, without the lock. */
-    boolean ended;
-
     private long hint;
     private boolean delayed;
     final long sinceNanos;
@@ -61,28 +49,15 @@ final class Route {
         delayed = true;
     }
 
-    /** As {@link #find}, on the member that the operation starts from. */
-    boolean setOut() {
-        if (strand.watched) {
-            site.vouchers.settingOut(strand, op);
-        }
-        boolean found = find();
-        if (isHere()) {
-            site.deadlines.staying(strand, this);
-        }
-        return found;
-    }
-
     void begin() {
         strand.route = this;
     }
 
-    /** The wait for its saves is part of the operation, which may yet be given a deadline. */
+    /** The wait for its saves is part of the operation, and counts towards its {@linkplain Deadlines deadline}. */
     void end() {
         try {
             strand.resume();
         } finally {
-            ended = true;
             strand.route = outer;
         }
     }
@@ -96,7 +71,7 @@ final class Route {
         }
         if (owner == 0) {
             delayed = true;
-            site.trouble.holdsUp(strand, delayNanos());
+            site.heartbeats.waitsFor(strand, shard);
             site.stall(strand);
         }
         return owner != 0;
@@ -149,10 +124,6 @@ final class Route {
 
     private long delayNanos() {
         return site.loop.nanoTime() - sinceNanos;
-    }
-
-    long dueNanos() {
-        return sinceNanos + Limits.PATIENCE_NANOS + reprieveNanos;
     }
 
     int delayMillis() {

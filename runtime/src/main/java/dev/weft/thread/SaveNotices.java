@@ -79,6 +79,10 @@ final class SaveNotices {
     }
 
     /** A late notice goes with what is known. Its receiver asks about the rest if it needs to. */
+    boolean isIdle() {
+        return owed.isEmpty();
+    }
+
     void tick() {
         long now = loop.nanoTime();
         int late = 0;

@@ -11,9 +11,7 @@ import dev.weft.replication.Shards;
 import dev.weft.thread.Message.AskBusy;
 import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Chase;
 import dev.weft.thread.Message.Dead;
-import dev.weft.thread.Message.Doubt;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
@@ -26,8 +24,6 @@ import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
 import dev.weft.thread.Message.TellSaved;
-import dev.weft.thread.Message.Troubled;
-import dev.weft.thread.Message.Underway;
 import dev.weft.thread.Message.Unjoin;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -51,7 +47,6 @@ final class Site implements Messenger {
     final Map<ThreadId, Strand> strands = new HashMap<>();
 
     final Calls calls = new Calls(this);
-    final Silences silences;
     final Operations operations = new Operations(this);
     final Monitors monitors = new Monitors(this);
     final Saves saves = new Saves(this);
@@ -68,13 +63,14 @@ final class Site implements Messenger {
     final Loans loans;
     final Ledger ledger;
     final SaveNotices notices;
-    final Trouble trouble;
-    final Deadlines deadlines;
-    final Vouchers vouchers;
+    final Heartbeats heartbeats;
 
+    private final Pulse pulse;
+    private final Deadlines deadlines;
     private final @Nullable Shards shards;
     private Set<Strand> stalled = new LinkedHashSet<>();
     private @Nullable String expelled;
+    private boolean ticking;
 
     /** Whether this site has raised {@link Attention} for want of a lease. Polls read it without the lock. */
     volatile boolean lapsed;
@@ -94,11 +90,9 @@ final class Site implements Messenger {
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
         this.notices = new SaveNotices(loop, ledger);
-        this.silences = new Silences(this);
-        this.trouble = new Trouble(this);
-        this.deadlines = new Deadlines(this);
-        this.vouchers = new Vouchers(this);
-        loop.schedule(Limits.TICK_NANOS, this::tick);
+        this.pulse = new Pulse(loop.nanoTime());
+        this.deadlines = new Deadlines(this, pulse);
+        this.heartbeats = new Heartbeats(this, pulse, deadlines);
         fence.viewChanged(view());
     }
 
@@ -168,8 +162,7 @@ final class Site implements Messenger {
         }
         switch (message) {
             // The caller watches the link of an outstanding call, and a late interrupt is sent by other ways.
-            case Call _, Return _, Chase _, Doubt _, Underway _, Troubled _, Interrupt _, Overloaded _ ->
-                links.sendUnwatched(to, lane, message);
+            case Call _, Return _, Interrupt _, Overloaded _ -> links.sendUnwatched(to, lane, message);
             case Message.Report _, Message.Retract _, Message.Redirect _ -> links.sendUnwatched(to, lane, message);
             default -> links.send(to, lane, message);
         }
@@ -183,17 +176,14 @@ final class Site implements Messenger {
     }
 
     void receive(long from, Message message) {
+        keepTicking();
         switch (message) {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
-            case Underway underway -> vouchers.told(underway);
-            case Chase chase -> vouchers.chased(chase);
-            case Doubt doubt -> silences.told(from, doubt);
-            case Troubled _ -> trouble.noteFault();
-            case Overloaded _ -> {
-                origin.holdBack();
-                trouble.noteOverload();
-            }
+            case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);
+            case Message.Ping _ -> heartbeats.asked(from);
+            case Message.Unserved unserved -> deadlines.told(unserved);
+            case Overloaded _ -> origin.holdBack();
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
             case Interrupt interrupt -> interrupts.receive(interrupt);
@@ -226,6 +216,7 @@ final class Site implements Messenger {
     /** Has the strand woken at the next change of view, service or lease, and at the next tick. */
     void stall(Strand strand) {
         stalled.add(strand);
+        strand.progress.stall(loop.nanoTime());
     }
 
     void wakeStalled() {
@@ -237,7 +228,9 @@ final class Site implements Messenger {
     }
 
     void viewChanged(View before, View now) {
+        keepTicking();
         interrupts.viewChanged(now);
+        heartbeats.viewChanged();
         ledger.viewChanged();
         cells.viewChanged(before.shards(), now.shards());
         fence.viewChanged(now);
@@ -256,21 +249,35 @@ final class Site implements Messenger {
         wakeStalled();
     }
 
+    /** Each tick is a wake-up, so an idle member has none. Work begins with a message, a view or a new thread. */
+    void keepTicking() {
+        if (!ticking) {
+            ticking = true;
+            pulse.resume(loop.nanoTime());
+            loop.schedule(Limits.TICK_NANOS, this::tick);
+        }
+    }
+
     private void tick() {
         if (expelled != null) {
             return;
         }
         setLapsed(!membership.leased());
-        silences.tick();
         notices.tick();
         ledger.tick();
-        trouble.tick();
-        deadlines.tick();
-        vouchers.tick();
+        deadlines.tick(pulse.tick(loop.nanoTime(), loop.isOverloaded()));
+        heartbeats.tick();
         loans.retry();
         origin.tick();
         wakeStalled();
-        loop.schedule(Limits.TICK_NANOS, this::tick);
+        ticking = lapsed || !isIdle();
+        if (ticking) {
+            loop.schedule(Limits.TICK_NANOS, this::tick);
+        }
+    }
+
+    private boolean isIdle() {
+        return strands.isEmpty() && ledger.isIdle() && notices.isIdle() && heartbeats.isIdle() && deadlines.isIdle();
     }
 
     private void setLapsed(boolean now) {

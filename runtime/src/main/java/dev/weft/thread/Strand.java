@@ -103,8 +103,10 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     /** Whether the head is inside the loading of some object, on any member. */
     boolean loading;
 
-    /** Some member may be timing one of the thread's calls; see {@link Vouchers}. It travels with the head. */
-    boolean watched;
+    final Progress progress;
+
+    /** Set at the origin only, once a call has been seen to last. */
+    Deadlines.@Nullable Watch deadline;
 
     /** The innermost operation that began here and has not ended. Written by the strand's own thread, without the lock. */
     @Nullable
@@ -191,6 +193,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         this.site = site;
         this.id = id;
         this.footprint = footprint;
+        this.progress = new Progress(site.loop.nanoTime());
     }
 
     /**
@@ -209,7 +212,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         if (site.membership.leased()) {
             return frame == null || frame.savesElsewhere > 0 || site.causality.meet(this, frame.cell);
         }
-        site.trouble.holdsUp(this);
         site.stall(this);
         return false;
     }
@@ -261,6 +263,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
                 return done;
             } finally {
                 blocked = !done;
+                if (head) {
+                    site.heartbeats.stepped(this);
+                }
                 updateActivity();
                 if (done && interrupted) {
                     interrupted = false;
@@ -409,19 +414,18 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
             LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
             anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
         }
-        Baggage baggage = new Baggage(
+        int progressMillis = site.heartbeats.leaving(this);
+        return new Baggage(
                 clearInterrupt(),
                 JavaThreads.takePermit(),
                 loading,
-                watched,
+                progressMillis,
                 contended,
                 raised,
                 trail.count,
                 trail.awayMillis,
                 deps,
                 anchors);
-        watched = false;
-        return baggage;
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
@@ -433,12 +437,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         anchors = baggage.anchors();
 
         loading = baggage.loading();
-        if (watched || baggage.watched()) {
-            site.vouchers.arrived(this, incoming == null ? 0 : incoming.delayMillis());
-        }
-        if (baggage.permit()) {
-            JavaThreads.givePermit(Objects.requireNonNull(thread));
-        }
+        site.heartbeats.arrived(this, baggage.progressMillis());
         if (baggage.interrupted()) {
             raise();
         }

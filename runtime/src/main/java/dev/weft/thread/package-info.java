@@ -7,7 +7,7 @@
  * logical thread's presence on one member, and a {@code Site} is everything that one incarnation knows.
  *
  * <p>After a failure, {@code Casualties} finds the dead, {@code Fence} stops them and {@code Rollbacks} clears up.
- * {@code Deadlines} ends the calls that are held up meanwhile, and {@code Loans} keeps objects in use while shards move.
+ * {@code Deadlines} ends the calls that are held up, and {@code Loans} keeps objects in use while shards move.
  *
  * <p>Methods that take a strand and may block run on that strand's Java thread, without the loop lock. All others run
  * under it.

@@ -53,7 +53,7 @@ final class LoneNode implements AutoCloseable {
     volatile boolean constant;
     volatile boolean restoreFails;
     volatile boolean leased = true;
-    volatile long peerSilenceNanos;
+    volatile boolean lacksQuorum;
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -79,6 +79,8 @@ final class LoneNode implements AutoCloseable {
         View.Member someNode = fake(View.Member.class, (name, _) -> name.equals("isNode") ? (Object) true : PEER);
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
+            case "isRecovering" -> false;
+            case "lacksQuorum" -> lacksQuorum;
             default -> 1;
         });
         View view = fake(View.class, (name, arguments) -> switch (name) {
@@ -105,7 +107,6 @@ final class LoneNode implements AutoCloseable {
         });
         Links links = fake(Links.class, (name, arguments) -> switch (name) {
             case "send", "sendUnwatched" -> toPeer.add((Message) arguments[2]);
-            case "silenceNanos" -> peerSilenceNanos;
             default -> 0L;
         });
         try (var _ = loop.lock()) {
@@ -268,10 +269,10 @@ final class LoneNode implements AutoCloseable {
         return toPeer.stream().anyMatch(type::isInstance);
     }
 
-    /** The peer calls the counter. It times a call that is delayed. */
+    /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
         Baggage baggage =
-                new Baggage(false, false, false, delayMillis > 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
+                new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 

@@ -13,6 +13,7 @@ enum Scenario {
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     SLOW_MEMBER(40, Scripts::slowMember),
+    TWO_OUT(5, Scripts::twoOut),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);
 

@@ -50,6 +50,11 @@ class SimulationTest {
     }
 
     @Test
+    void errorsAreInTimeBehindALockWithTwoNodesOut() throws InterruptedException {
+        assertPasses(30, Scenario.TWO_OUT);
+    }
+
+    @Test
     void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
         assertPasses(4, Scenario.SHORT_LAPSE);
     }

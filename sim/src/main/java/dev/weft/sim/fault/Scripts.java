@@ -6,6 +6,8 @@ import static dev.weft.sim.world.Timeline.SECOND;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
+import dev.weft.placement.Entry;
+import dev.weft.placement.Layout;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
@@ -109,6 +111,37 @@ public final class Scripts {
         faults.after(9 * SECOND, () -> expect(view().isFenced(second), "Progress", "the barrier waits for " + slow));
     }
 
+    /** Two of an object's three copies go, and threads queue for a lock under which each calls that object. */
+    public void twoOut() {
+        Ref lost = workload.hotObject();
+        Layout layout = (Layout) view().shards();
+        Entry entry = layout.entry(lost.shard(layout.count()));
+        List<MemberHost> struck = IntStream.concat(
+                        IntStream.of(entry.primary()), entry.voters().intStream())
+                .distinct()
+                .limit(2)
+                .mapToObj(node -> node(layout.incarnation(node)))
+                .toList();
+        Ref lock = workload.objects().reversed().stream() // no other plan locks the last ones
+                .filter(ref -> !struck.contains(owner(ref)))
+                .findFirst()
+                .orElseThrow();
+        faults.after(timeline.between(SECOND, 2 * SECOND), () -> {
+            for (MemberHost node : struck) {
+                if (timeline.chance(0.5)) {
+                    kill(node, 20 * SECOND);
+                } else {
+                    pause(node, 20 * SECOND);
+                }
+            }
+            for (int i = 0; i < 10; i++) {
+                faults.after(
+                        timeline.between(0, 6 * SECOND),
+                        () -> expectErrorInTime(workload.callUnder(lock, lost, cluster.clients.getFirst())));
+            }
+        });
+    }
+
     /** The controllers stall for so long that every lease lapses, but not for so long that a member gives up. */
     public void shortLapse() {
         List<Ref> chain = objectsApart(3);
@@ -180,8 +213,11 @@ public final class Scripts {
     }
 
     private MemberHost owner(Ref ref) {
-        long primary = view().shards().primary(ref.shard(view().shards().count()));
-        String name = Objects.requireNonNull(view().member(primary)).name();
+        return node(view().shards().primary(ref.shard(view().shards().count())));
+    }
+
+    private MemberHost node(long incarnation) {
+        String name = Objects.requireNonNull(view().member(incarnation)).name();
         return cluster.nodes.stream()
                 .filter(node -> node.name.equals(name))
                 .findFirst()

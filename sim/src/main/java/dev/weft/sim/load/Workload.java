@@ -126,6 +126,17 @@ public final class Workload {
         return plan;
     }
 
+    /** Starts a thread that calls one object while it holds the monitor of another. */
+    public Plan callUnder(Ref lock, Ref callee, MemberHost origin) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        plan.root
+                .add(Step.Kind.CALL, objects().indexOf(lock))
+                .add(Step.Kind.VISIT, objects().indexOf(callee));
+        launch(plan, origin);
+        return plan;
+    }
+
     public int started() {
         return plans.size();
     }

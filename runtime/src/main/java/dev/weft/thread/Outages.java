@@ -1,0 +1,37 @@
+package dev.weft.thread;
+
+import dev.weft.membership.Timing;
+import dev.weft.placement.ShardMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/** How long each shard has been out of service, as far as this member's views show. */
+final class Outages {
+    /** When this member first saw each shard as it is now. */
+    private Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
+
+    private Int2LongOpenHashMap withoutQuorum = new Int2LongOpenHashMap();
+
+    void viewChanged(ShardMap map, long now) {
+        Int2LongOpenHashMap wasRecovering = recovering;
+        Int2LongOpenHashMap wasWithoutQuorum = withoutQuorum;
+        recovering = new Int2LongOpenHashMap();
+        withoutQuorum = new Int2LongOpenHashMap();
+        for (int shard = 0; shard < map.count(); shard++) {
+            if (map.isRecovering(shard)) {
+                recovering.put(shard, wasRecovering.getOrDefault(shard, now));
+            }
+            if (map.lacksQuorum(shard)) {
+                withoutQuorum.put(shard, wasWithoutQuorum.getOrDefault(shard, now));
+            }
+        }
+    }
+
+    /**
+     * Whether errors for the fault are due. It may have struck a lease before the view showed it. A failover that has the
+     * copies it needs gets that time as well, since it will probably serve the call.
+     */
+    boolean isLong(int shard, long now) {
+        return now - recovering.getOrDefault(shard, now) > Limits.PATIENCE_NANOS
+                || now - withoutQuorum.getOrDefault(shard, now) > Limits.PATIENCE_NANOS - Timing.LEASE_WAIT;
+    }
+}

@@ -106,7 +106,7 @@ final class LoneNode implements AutoCloseable {
             default -> true;
         });
         Links links = fake(Links.class, (name, arguments) -> switch (name) {
-            case "send", "sendUnwatched" -> toPeer.add((Message) arguments[2]);
+            case "send", "sendUnwatched" -> send((Long) arguments[0], (Message) arguments[2]);
             default -> 0L;
         });
         try (var _ = loop.lock()) {
@@ -123,6 +123,14 @@ final class LoneNode implements AutoCloseable {
             site = Objects.requireNonNull(runtime.site());
             site.ledger.advanced(0);
         }
+    }
+
+    private boolean send(long to, Message message) {
+        if (to == SELF && message instanceof Message.Heartbeat) {
+            loop.execute(() -> site.receive(SELF, message));
+            return true;
+        }
+        return toPeer.add(message);
     }
 
     private boolean isEvicted(Object member) {
@@ -271,8 +279,7 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage =
-                new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
+        Baggage baggage = new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 

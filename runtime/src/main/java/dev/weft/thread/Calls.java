@@ -2,12 +2,9 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
-import dev.weft.link.Links;
 import dev.weft.model.Ref;
 import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Return;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +13,7 @@ import org.jspecify.annotations.Nullable;
  * forwards, since a forwarder would be outside the footprint.
  */
 final class Calls {
-    /** Among hundreds of nodes one is always behind for this long, and a warning from any stops an origin's starts. */
-    private static final long SLOW_MOMENT_NANOS = 300 * Limits.MILLI;
-
     private final Site site;
-
-    /** Origins that have just been told to hold back. */
-    private final LongOpenHashSet warned = new LongOpenHashSet();
-
-    private boolean overloaded;
-    private long overloadedSince;
 
     Calls(Site site) {
         this.site = site;
@@ -144,7 +132,6 @@ final class Calls {
         if (strand.held != null) {
             site.willUse(strand.held.ref); // its release probably comes next
         }
-        warnIfOverloaded(strand);
         site.ledger.expect(message.baggage().deps(), true);
         strand.arrive(message.baggage());
 
@@ -167,7 +154,7 @@ final class Calls {
         strand.incoming = call;
         site.willUse(call.ref());
         strand.caller = from;
-        warnIfOverloaded(strand);
+        strand.calledNanos = site.loop.nanoTime();
 
         Strand visitor = strand;
         Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
@@ -197,31 +184,6 @@ final class Calls {
         }
     }
 
-    /** Overload is met where threads start, so a thread's origin hears of it. */
-    private void warnIfOverloaded(Strand strand) {
-        if (!isOverloadedForLong()) {
-            return;
-        }
-        long origin = strand.id.origin();
-        if (warned.add(origin)) {
-            site.send(origin, Links.Lane.URGENT, new Overloaded());
-            site.loop.schedule(Limits.HOLD_BACK_NANOS / 2, () -> warned.remove(origin));
-        }
-    }
-
-    private boolean isOverloadedForLong() {
-        if (!site.loop.isOverloaded()) {
-            overloaded = false;
-            return false;
-        }
-        long now = site.loop.nanoTime();
-        if (!overloaded) {
-            overloaded = true;
-            overloadedSince = now;
-        }
-        return !site.view().isLarge() || now - overloadedSince > SLOW_MOMENT_NANOS;
-    }
-
     /** Runs the incoming call and sends the head back. Returns whether the strand still needs its Java thread. */
     private boolean serve(Strand strand) {
         Call call = Objects.requireNonNull(strand.incoming);
@@ -245,7 +207,10 @@ final class Calls {
     private Route takeUp(Strand strand, Call call) {
         Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
         strand.await(() -> {
-            strand.incoming = null;
+            if (strand.incoming != null) {
+                strand.incoming = null;
+                site.queueReports.waited(strand.id, route.sinceNanos - strand.calledNanos);
+            }
             return (call.op().isForShard() || site.causality.mayVisit(strand, call.ref(), strand.caller))
                     && route.find();
         });

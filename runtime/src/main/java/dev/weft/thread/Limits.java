@@ -16,9 +16,6 @@ final class Limits {
     /** How long a start waits for room before it is refused. */
     static final long START_WAIT_NANOS = 30_000 * MILLI;
 
-    /** How long an origin starts no threads after it has heard of an overload. */
-    static final long HOLD_BACK_NANOS = 20 * MILLI;
-
     /** Threads started but not yet run. Past this, starts wait. */
     static final int BACKLOG = 2_048;
 

@@ -37,7 +37,7 @@ sealed interface Message extends Writable {
             case 11 -> new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
             case 12 -> new LoanWritten(in.varint(), in.varint());
             case 13 -> new AskBusy(in.varint());
-            case 14 -> new Overloaded();
+            case 14 -> new Queued(in.varint());
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 29 -> new Heartbeat(in.bool(), Baggage.readNumbers(in));
@@ -73,11 +73,11 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To an origin or a caller: calls wait long for their turn here, so start no threads for a moment. */
-    record Overloaded() implements Message {
+    /** To an origin: its threads have queued here for that long in all; see {@link QueueReports}. */
+    record Queued(long millis) implements Message {
         @Override
         public void write(Out out) {
-            out.u8(14);
+            out.u8(14).varint(millis);
         }
     }
 

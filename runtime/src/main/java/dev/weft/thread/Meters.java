@@ -63,7 +63,9 @@ final class Meters {
     }
 
     void dequeued(Strand strand) {
-        queueTimes.add(site.loop.nanoTime() - strand.awaitingSinceNanos);
+        long nanos = site.loop.nanoTime() - strand.awaitingSinceNanos;
+        queueTimes.add(nanos);
+        site.queueReports.waited(strand.id, nanos);
     }
 
     void started() {

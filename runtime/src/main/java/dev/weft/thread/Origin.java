@@ -49,12 +49,11 @@ final class Origin {
     }
 
     boolean hasRoom() {
-        return admission.admits(site.loop.nanoTime()) && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
+        return admission.admits(site.loop.nanoTime(), live) && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
     }
 
-    /** A node is overloaded. */
-    void holdBack() {
-        admission.overloaded(site.loop.nanoTime());
+    void queued(long millis) {
+        admission.queued(site.loop.nanoTime(), millis);
     }
 
     /** If the starter asked before this member had joined, the thread's first call counts that wait as its own. */
@@ -161,6 +160,8 @@ final class Origin {
         site.loop.wakeOutsiders(life::wakeJoiners);
         if (thrown instanceof ThreadFailedError) {
             admission.failed(site.loop.nanoTime());
+        } else if (!life.ordinary) {
+            admission.ended(site.loop.nanoTime());
         }
         site.meters.ended(life);
         obituaries.add(life);

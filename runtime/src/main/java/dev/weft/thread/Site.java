@@ -19,7 +19,6 @@ import dev.weft.thread.Message.LoanClaim;
 import dev.weft.thread.Message.LoanClaimed;
 import dev.weft.thread.Message.LoanWrite;
 import dev.weft.thread.Message.LoanWritten;
-import dev.weft.thread.Message.Overloaded;
 import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
@@ -63,6 +62,7 @@ final class Site implements Messenger {
     final Loans loans;
     final Ledger ledger;
     final SaveNotices notices;
+    final QueueReports queueReports;
     final Heartbeats heartbeats;
 
     private final Pulse pulse;
@@ -89,6 +89,7 @@ final class Site implements Messenger {
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
+        this.queueReports = new QueueReports(loop, (to, report) -> send(to, Links.Lane.URGENT, report));
         this.notices = new SaveNotices(loop, ledger);
         this.pulse = new Pulse(loop.nanoTime());
         this.deadlines = new Deadlines(this, pulse);
@@ -157,14 +158,8 @@ final class Site implements Messenger {
 
     @Override
     public void send(long to, Links.Lane lane, Message message) {
-        if (expelled != null) {
-            return;
-        }
-        switch (message) {
-            // The caller watches the link of an outstanding call, and a late interrupt is sent by other ways.
-            case Call _, Return _, Interrupt _, Overloaded _ -> links.sendUnwatched(to, lane, message);
-            case Message.Report _, Message.Retract _, Message.Redirect _ -> links.sendUnwatched(to, lane, message);
-            default -> links.send(to, lane, message);
+        if (expelled == null) {
+            links.send(to, lane, message);
         }
     }
 
@@ -183,7 +178,7 @@ final class Site implements Messenger {
             case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);
             case Message.Ping _ -> heartbeats.asked(from);
             case Message.Unserved unserved -> deadlines.told(unserved);
-            case Overloaded _ -> origin.holdBack();
+            case Message.Queued queued -> origin.queued(queued.millis());
             case AskSaved ask -> ledger.asked(from, ask);
             case TellSaved tell -> ledger.told(tell);
             case Interrupt interrupt -> interrupts.receive(interrupt);

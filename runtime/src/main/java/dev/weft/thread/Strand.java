@@ -73,10 +73,11 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     @Nullable
     Outcall outcall;
 
-    /** A call that has arrived and that the Java thread has not yet taken up, and who made it. */
+    /** A call that has arrived and that the Java thread has not yet taken up, and who made it, when. */
     Message.@Nullable Call incoming;
 
     long caller;
+    long calledNanos;
 
     /** Written by the strand's own thread, under the lock. */
     @Nullable

@@ -34,7 +34,7 @@ class StartQueueTest {
                     assertThat(tickets.getLast().getAsBoolean()).isFalse();
                 }
                 assertThat(site.origin.admits()).as("a newcomer may pass").isFalse();
-                site.origin.holdBack();
+                site.origin.queued(1_000);
                 dead.thread = null;
                 site.fence.kill(dead, "by the test");
             });

@@ -3,17 +3,21 @@ package dev.weft.values;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays. Primitives are copied into the head in bulk; references are the parts. */
 final class ArrayKind extends Kind {
+    private static final long FIRST_BYTE = Memory.firstElement(byte[].class);
+
+    private final Class<?> type;
+    private final long firstElement;
     private final Class<?> component;
     private final Primitive primitive;
 
     ArrayKind(Class<?> type) {
         super(new Layout(Layout.Form.ARRAY, type.getName()), REFILLABLE);
+        this.type = type;
+        firstElement = Memory.firstElement(type);
         component = type.getComponentType();
         primitive = Primitive.of(component);
     }
@@ -24,27 +28,13 @@ final class ArrayKind extends Kind {
         if (value instanceof Object[] elements) {
             return elements;
         }
-        long length = (long) Array.getLength(value) * primitive.width;
+        long length = (long) Array.getLength(type.cast(value)) * primitive.width;
         writer.need(length);
         Out out = writer.out;
         // With room for the numbers around it, lest they double a large buffer.
         out.reserve((int) length + 16);
         int at = out.size();
-        ByteBuffer to = view(out.array(), at, (int) length);
-        switch (value) {
-            case long[] array -> to.asLongBuffer().put(array);
-            case int[] array -> to.asIntBuffer().put(array);
-            case byte[] array -> to.put(array);
-            case double[] array -> to.asDoubleBuffer().put(array);
-            case float[] array -> to.asFloatBuffer().put(array);
-            case char[] array -> to.asCharBuffer().put(array);
-            case short[] array -> to.asShortBuffer().put(array);
-            default -> {
-                for (boolean flag : (boolean[]) value) {
-                    to.put((byte) (flag ? 1 : 0));
-                }
-            }
-        }
+        Memory.copy(value, firstElement, out.array(), FIRST_BYTE + at, length);
         out.truncate(at + (int) length);
         return NO_PARTS;
     }
@@ -54,6 +44,8 @@ final class ArrayKind extends Kind {
         return switch (primitive) {
             case NONE -> Array.newInstance(component, parts);
             case LONG -> new long[head.remaining() / Long.BYTES];
+            case INT -> new int[head.remaining() / Integer.BYTES];
+            case BYTE -> new byte[head.remaining()];
             default -> Array.newInstance(component, head.remaining() / primitive.width);
         };
     }
@@ -68,25 +60,17 @@ final class ArrayKind extends Kind {
             }
             return;
         }
-        ByteBuffer from = view(node.head.array(), node.head.position(), node.head.remaining());
-        switch (node.value) {
-            case long[] array -> from.asLongBuffer().get(array);
-            case int[] array -> from.asIntBuffer().get(array);
-            case byte[] array -> from.get(array);
-            case double[] array -> from.asDoubleBuffer().get(array);
-            case float[] array -> from.asFloatBuffer().get(array);
-            case char[] array -> from.asCharBuffer().get(array);
-            case short[] array -> from.asShortBuffer().get(array);
-            default -> {
-                boolean[] flags = (boolean[]) node.value;
-                for (int i = 0; i < flags.length; i++) {
-                    flags[i] = from.get() != 0;
-                }
-            }
+        In head = node.head;
+        int length = Array.getLength(node.value) * primitive.width;
+        if (node.value.getClass() != type || head.remaining() != length) {
+            throw new IllegalArgumentException("malformed input: an array of " + head.remaining() + " bytes");
         }
-    }
-
-    private static ByteBuffer view(byte[] bytes, int at, int length) {
-        return ByteBuffer.wrap(bytes, at, length).order(ByteOrder.LITTLE_ENDIAN);
+        if (node.value instanceof boolean[] flags) {
+            for (int i = 0; i < length; i++) {
+                flags[i] = head.bool();
+            }
+        } else {
+            Memory.copy(head.array(), FIRST_BYTE + head.skip(length), node.value, firstElement, length);
+        }
     }
 }

@@ -30,8 +30,9 @@ final class Base {
 
     void fill(Node node, int ownParts, GraphReader reader) {
         @Nullable Object[] parts = Arrays.copyOfRange(node.parts, ownParts, node.parts.length);
-        Node plain = new Node(null, kind, kind.create(node.head, parts.length, reader), parts);
-        plain.head = node.head;
+        Node plain = new Node(null);
+        plain.head.reset(node.head.array(), node.head.position(), node.head.remaining());
+        plain.begin(kind, kind.create(plain.head, parts.length, reader), parts);
         kind.fill(plain, reader);
         twin.copy(plain.value, node.value);
         node.base = plain;

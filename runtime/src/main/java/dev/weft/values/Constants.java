@@ -88,6 +88,11 @@ public final class Constants {
         return named == null ? plain : named;
     }
 
+    /** The announced values of that class. */
+    static AtomicReference<IdentityHashMap<Object, Class<?>>> announced(Class<?> type) {
+        return ANNOUNCED.get(type);
+    }
+
     /** The class that first announced the value. */
     static @Nullable Class<?> maybeOwner(Object value) {
         IdentityHashMap<Object, Class<?>> announced =

@@ -22,7 +22,7 @@ public final class Fields {
                     && inside.getName().matches("offset|fieldOffset")
                     && read(inside, accessor) instanceof Number offset) {
                 return of(type).stream()
-                        .filter(field -> Internals.offset(field) == offset.longValue())
+                        .filter(field -> Memory.offset(field) == offset.longValue())
                         .findFirst()
                         .orElse(null);
             }

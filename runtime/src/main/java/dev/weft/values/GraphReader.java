@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import dev.weft.RefusedError;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,17 +13,20 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one graph. Used once, by one thread. What it allocates is in proportion to the bytes that it was given, but for
+ * Reads one graph at a time, for one thread. What it allocates is in proportion to the bytes that it was given, but for
  * a fixed allowance for empty tables.
  */
 final class GraphReader implements Roster {
     private static final int SETTLE_ROUNDS = 8;
+    private static final int MOST_KEPT_OBJECTS = 64;
     private static final int SPARE_TABLE_PLACES = 1 << 22;
 
     final Kinds kinds;
-    private final In in;
-    private final int start;
-    private final ArrayList<Object> objects = new ArrayList<>();
+    private final Node root = new Node(null);
+    private final In valueHead = new In(Bytes.NONE);
+    private In in;
+    private int start;
+    private ArrayList<Object> objects = new ArrayList<>();
     private Descriptor[] types = new Descriptor[4];
     private int typeCount;
     private @Nullable List<String> longStrings;
@@ -57,6 +61,38 @@ final class GraphReader implements Roster {
         this.start = in.position();
     }
 
+    /** For a reader that has been cleared. */
+    GraphReader begin(In from) {
+        in = from;
+        start = from.position();
+        return this;
+    }
+
+    /** Lets go of the graph that {@link #readValues} or {@link #readBody} has read. */
+    void clear() {
+        in = valueHead.reset(Bytes.NONE, 0, 0);
+        root.clear();
+        if (objects.size() > MOST_KEPT_OBJECTS) {
+            objects = new ArrayList<>();
+        }
+        objects.clear();
+        typeCount = 0;
+        longStrings = null;
+        unsettled = null;
+        settledEarly = null;
+        carried = null;
+        body = null;
+        wanted = null;
+        sharesObjects = false;
+        reachesBody = false;
+        tablePlaces = 0;
+        queuePlaces = 0;
+    }
+
+    Roster roster() {
+        return new Numbering.Listed(objects.toArray(), objects.size());
+    }
+
     @Nullable
     Object[] readValues() {
         int version = in.u8();
@@ -65,9 +101,11 @@ final class GraphReader implements Roster {
                     + Tag.VERSION + ". Run the newer Weft that wrote it");
         }
         @Nullable Object[] roots = parts(in.count());
-        walk(new Node(null, Roots.KIND, roots, roots));
+        walk(root.begin(Roots.KIND, roots, roots));
         if (unsettled != null) {
-            unsettled.addAll(0, settledEarly == null ? List.of() : settledEarly);
+            if (settledEarly != null) {
+                unsettled.addAll(0, settledEarly);
+            }
             settle(unsettled);
         }
         return roots;
@@ -181,23 +219,23 @@ final class GraphReader implements Roster {
 
     private Node open(Node parent, int part, Descriptor type, int hash) {
         int length = in.count();
-        In head = new In(in.array(), in.skip(length), length);
+        int headAt = in.skip(length);
         Kind kind = isWanted(parent, part, type) ? type.kind(kinds) : type.unread;
         if (!kind.hasIdentity) {
-            Object plain = kind.create(head, 0, this);
+            Object plain = kind.create(valueHead.reset(in.array(), headAt, length), 0, this);
             reachesBody |= plain == body;
             parent.parts[part] = plain;
             return parent;
         }
         @Nullable Object[] parts = parts(in.count());
         int number = objects.size();
-        Object value = kind.create(head, parts.length, this);
+        Node node = parent.child();
+        Object value = kind.create(node.head.reset(in.array(), headAt, length), parts.length, this);
         if (hash != 0) {
             IdentityHashes.give(value, hash);
         }
         Object inUse = reuse == null ? null : reuse.objects[number];
-        Node node = new Node(parent, kind, inUse == null ? value : inUse, parts);
-        node.head = head;
+        node.begin(kind, inUse == null ? value : inUse, parts);
         node.leftAlone = reuse != null && inUse != null && !reuse.refill.get(number);
         node.isReused = inUse != null;
         node.isNew = live == null || (inUse == null && number > 0 && (reuse != null || kind.is(Kind.HOOKED)));
@@ -228,6 +266,7 @@ final class GraphReader implements Roster {
             if (unsettled == null) {
                 unsettled = new ArrayList<>();
             }
+            node.keep();
             unsettled.add(node);
         }
         if (node.kind.is(Kind.HOOKED) && !node.isReused) {

@@ -12,12 +12,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one graph, depth first. Used once, by one thread. Calls the application only to list the keys of a library's
+ * Writes one graph at a time, depth first, for one thread. Calls the application only to list the keys of a library's
  * hash table, to compare a state's mutable keys, and for a stack trace.
  */
 final class GraphWriter implements Roster {
     /** The most places that a graph's ArrayBlockingQueues may have: empty ones take memory, but no bytes. */
     static final int MAX_QUEUE_PLACES = 1 << 22;
+
+    private static final Out NOWHERE = new Out(0);
 
     /** Which of the objects that hash by identity are written with their hash codes. */
     enum Hashes {
@@ -30,7 +32,7 @@ final class GraphWriter implements Roster {
         ALL
     }
 
-    final Out out;
+    Out out;
     final Kinds kinds;
 
     /** Leaves out what only caches. Such bytes can be compared, but not read. */
@@ -49,8 +51,9 @@ final class GraphWriter implements Roster {
     @Nullable
     IdentityHashMap<Object, Shape> shapes;
 
-    private final int limit;
-    private final long end;
+    private int limit;
+    private long end;
+    private final Node root = new Node(null);
     private final Numbering objects;
     private final Numbering types;
     private @Nullable Map<String, Integer> longStrings;
@@ -62,7 +65,7 @@ final class GraphWriter implements Roster {
     private boolean lacksHashes;
 
     private long queuePlaces;
-    private Node top;
+    private Node top = root;
     private boolean isSequel;
     private boolean isCall;
     private boolean isState;
@@ -76,9 +79,37 @@ final class GraphWriter implements Roster {
         this.types = types;
         this.kinds = kinds;
         this.out = out;
-        this.limit = limit;
-        this.end = (long) out.size() + limit;
-        this.top = new Node(null, Roots.KIND, roots, roots);
+        begin(out, limit, roots);
+    }
+
+    /** For a new writer, or one that has been cleared. */
+    GraphWriter begin(Out to, int mostBytes, @Nullable Object[] roots) {
+        out = to;
+        limit = mostBytes;
+        end = (long) to.size() + mostBytes;
+        top = root.begin(Roots.KIND, roots, roots);
+        return this;
+    }
+
+    /** Lets go of the graph that {@link #writeCall} or {@link #writeBody} has written. */
+    void clear() {
+        out = NOWHERE;
+        root.clear();
+        objects.clear();
+        types.clear();
+        hashes = Hashes.NONE;
+        longStrings = null;
+        carried = null;
+        keys = null;
+        untried = null;
+        queuePlaces = 0;
+        lacksHashes = false;
+        isCall = false;
+        isState = false;
+    }
+
+    Roster roster() {
+        return objects.roster();
     }
 
     /** Writes the roots as copies, and shared objects among them by reference. */
@@ -115,10 +146,12 @@ final class GraphWriter implements Roster {
         try {
             isState = true;
             hashes = Hashes.ALL;
-            checkTransients(body, kind);
+            if (kind.dropsFields) {
+                checkTransients(body, kind);
+            }
             top.begun = 1;
             // The body takes number 0 under another identity: a field that holds it holds a reference.
-            objects.numberOrAdd(this);
+            objects.numberOrAdd(Roots.KIND);
             if (tape != null) {
                 tape.add(body, out.size());
             }
@@ -154,7 +187,7 @@ final class GraphWriter implements Roster {
     /** For a {@link #sequel}. */
     void writeOne(@Nullable Object value) {
         @Nullable Object[] roots = {value};
-        top = new Node(null, Roots.KIND, roots, roots);
+        top = root.begin(Roots.KIND, roots, roots);
         isState = true;
         walk();
         isState = false;
@@ -212,21 +245,10 @@ final class GraphWriter implements Roster {
         } else {
             Kind kind = kinds.of(value.getClass()).forValue(value);
             spoilIf(tape != null && kind.hasIdentity && kind != kinds.of(value.getClass()));
-            if (kind instanceof ObjectKind object && object.mayBeSentinel) {
-                spoilIf(isSequel); // whether it is one depends on what holds it
-                kind = kinds.constants.kindOf(value, kind, top);
+            if (kind instanceof ObjectKind object && !object.isOrdinary()) {
+                kind = inspect(value, object);
             }
-            if (namesValues && kind instanceof ObjectKind object && object.mayBeFixed) {
-                kind = kinds.valueConstants.kindOf(value, object);
-            }
-            if (isState && kind instanceof ObjectKind object && object.dropsFields) {
-                keys = keys == null ? new KeyCheck() : keys;
-                keys.note(top);
-            }
-            if ((isState || isCall) && kind instanceof ObjectKind object && object.dropsFields) {
-                checkTransients(value, object);
-            }
-            if (isCall && kind.hasIdentity && isBare() && Refusals.isMeetingPlace(value.getClass())) {
+            if (isCall && kind.mayBeMeetingPlace && isBare() && Refusals.isMeetingPlace(value.getClass())) {
                 throw Refusals.ofMeetingPlace(value.getClass());
             }
             int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
@@ -243,6 +265,26 @@ final class GraphWriter implements Roster {
                 open(value, kind);
             }
         }
+    }
+
+    /** The kind that writes an object which may be a constant, or has transient fields. */
+    private Kind inspect(Object value, ObjectKind plain) {
+        Kind kind = plain;
+        if (plain.mayBeSentinel) {
+            spoilIf(isSequel); // whether it is one depends on what holds it
+            kind = kinds.constants.kindOf(value, kind, top);
+        }
+        if (namesValues && kind == plain && plain.mayBeFixed) {
+            kind = kinds.valueConstants.kindOf(value, plain);
+        }
+        if (kind instanceof ObjectKind object && object.dropsFields && (isState || isCall)) {
+            if (isState) {
+                keys = keys == null ? new KeyCheck() : keys;
+                keys.note(top);
+            }
+            checkTransients(value, object);
+        }
+        return kind;
     }
 
     private boolean needsHash(Object value, Kind kind) {
@@ -326,7 +368,7 @@ final class GraphWriter implements Roster {
         need(parts.length);
         if (parts.length > 0) {
             int keeper = top.keeper;
-            top = new Node(top, kind, value, parts);
+            top = top.child().begin(kind, value, parts);
             top.keeper = keeper < 0 && kind.keepsHashes() ? objects.size() - 1 : keeper;
         }
     }

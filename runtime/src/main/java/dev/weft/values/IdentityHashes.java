@@ -27,7 +27,7 @@ public final class IdentityHashes {
 
     static {
         Object probe = new Object();
-        if (System.identityHashCode(probe) != (Memory.getLong(probe, 0) & HASH_BITS) >>> HASH_SHIFT) {
+        if (System.identityHashCode(probe) != (header(probe) & HASH_BITS) >>> HASH_SHIFT) {
             throw new IllegalStateException("this JVM's object headers are not those of HotSpot 25");
         }
         // The JDK is not woven, and its archived objects have a hash in their headers. Enum has a field for it as well.
@@ -102,15 +102,17 @@ public final class IdentityHashes {
     }
 
     private static boolean replace(Object value, int hash, long mustBeUnused) {
-        for (long header = Memory.getLong(value, 0);
-                (header & mustBeUnused) == UNLOCKED;
-                header = Memory.getLong(value, 0)) {
-            long hashed = (header & ~HASH_BITS) | ((long) hash << HASH_SHIFT & HASH_BITS);
+        for (long header = header(value); (header & mustBeUnused) == UNLOCKED; header = header(value)) {
+            long hashed = (header & ~HASH_BITS) | (((long) hash << HASH_SHIFT) & HASH_BITS);
             if (Memory.compareAndSetLong(value, 0, header, hashed)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static long header(Object value) {
+        return Memory.getBits(value, 0, Long.BYTES);
     }
 
     private static int hashOf(Class<?> type) {
@@ -119,6 +121,6 @@ public final class IdentityHashes {
 
     /** Part of the stored format, since saved tables are laid out by it. */
     private static int hashOf(String name) {
-        return Math.max(1, name.hashCode() * 0x9E3779B9 >>> 1);
+        return Math.max(1, (name.hashCode() * 0x9E3779B9) >>> 1);
     }
 }

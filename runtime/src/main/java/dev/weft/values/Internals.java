@@ -4,7 +4,6 @@ import dev.weft.RefusedError;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -35,35 +34,7 @@ final class Internals {
 
     /** Makes objects of a class with every field at its default. */
     static Supplier<Object> blanks(Class<?> type) {
-        try {
-            // By name, since javac has a warning for this supported class that cannot be turned off.
-            Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
-            var constructor =
-                    (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                            .invoke(
-                                    factory.getMethod("getReflectionFactory").invoke(null),
-                                    type,
-                                    Object.class.getConstructor());
-            Object[] none = {};
-            return () -> {
-                try {
-                    return constructor.newInstance(none);
-                } catch (ReflectiveOperationException e) {
-                    throw unchecked(e);
-                }
-            };
-        } catch (ReflectiveOperationException e) {
-            throw unchecked(e);
-        }
-    }
-
-    static long offset(Field field) {
-        try {
-            return (long) unsafe("objectFieldOffset", MethodType.methodType(long.class, Field.class))
-                    .invoke(field);
-        } catch (Throwable e) {
-            throw unchecked(e);
-        }
+        return () -> Memory.blank(type);
     }
 
     /** A method of the JDK's internal Unsafe, bound to its instance. */

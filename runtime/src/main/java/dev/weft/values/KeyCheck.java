@@ -33,6 +33,7 @@ final class KeyCheck {
         Node node = parent;
         for (int i = 0; node != null && i < DISTANCE; i++, index = node.index, node = node.parent) {
             if (isKey(node, index)) {
+                node.keep();
                 doubtful.put(node.value, node);
             }
         }

@@ -32,12 +32,17 @@ abstract class Kind {
     final Layout layout;
     final byte[] descriptor;
     final boolean hasIdentity;
+
+    /** Spares most values the test of {@link Refusals#isMeetingPlace}. */
+    final boolean mayBeMeetingPlace;
+
     private final int traits;
 
     Kind(Layout layout, int traits) {
         this.layout = layout;
         this.descriptor = layout.toBytes();
         this.hasIdentity = layout.form().hasIdentity();
+        this.mayBeMeetingPlace = hasIdentity && layout.name().startsWith("java.");
         this.traits = traits;
     }
 

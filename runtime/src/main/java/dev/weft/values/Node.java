@@ -1,28 +1,35 @@
 package dev.weft.values;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A value whose parts are being written or read. The chain of parents is the walk's stack. */
+/** A value whose parts are being written or read. The chain of parents is the walk's stack, and is used again for
+ * the next value at the same depth unless it is {@linkplain #keep kept}. */
 final class Node {
     private static final int PATH_END_STEPS = 6;
-    private static final In NO_HEAD = new In(new byte[0]);
+    private static final int KEPT_LEVELS = 8;
 
     final @Nullable Node parent;
-    final Kind kind;
-    final Object value;
-    final @Nullable Object[] parts;
+    Kind kind = Roots.KIND;
+    Object value = Kind.NO_PARTS;
+
+    @Nullable
+    Object[] parts = Kind.NO_PARTS;
 
     /** Which of its parent's parts this is. */
-    final int index;
+    int index;
 
     /** How many parts have been begun. */
     int begun;
 
-    In head = NO_HEAD;
+    /** Empty unless the value is being read. */
+    final In head = new In(Bytes.NONE);
+
+    private @Nullable Node child;
 
     /** The plain JDK object that stands in for the JDK half of an application's subclass. */
     @Nullable
@@ -47,19 +54,49 @@ final class Node {
     boolean isNew;
 
     /** What {@code this} means in an initialiser: the value, unless that is a scratch copy of a body. */
-    Object self;
+    Object self = Kind.NO_PARTS;
 
-    Node(@Nullable Node parent, Kind kind, Object value, @Nullable Object[] parts) {
+    Node(@Nullable Node parent) {
         this.parent = parent;
-        this.kind = kind;
-        this.value = value;
-        this.self = value;
-        this.parts = parts;
-        this.index = parent == null ? 0 : parent.begun - 1;
+    }
+
+    Node begin(Kind of, Object what, @Nullable Object[] itsParts) {
+        kind = of;
+        value = what;
+        self = what;
+        parts = itsParts;
+        index = parent == null ? 0 : parent.begun - 1;
+        begun = 0;
+        return this;
+    }
+
+    /** The node for the part that has just been begun. */
+    Node child() {
+        if (child == null) {
+            child = new Node(this);
+        }
+        return child;
+    }
+
+    /** Keeps the walk from using this node and those above it again, since it is needed after it has ended. */
+    void keep() {
+        for (Node node = this; node.parent != null && node.parent.child == node; node = node.parent) {
+            node.parent.child = null;
+        }
+    }
+
+    /** Lets go of the graph. Only the first few levels are kept for the next. */
+    void clear() {
+        int depth = 0;
+        for (Node node = this; node != null && (depth == 0 || node.kind != Roots.KIND); node = node.child) {
+            node.begin(Roots.KIND, Kind.NO_PARTS, Kind.NO_PARTS).head.reset(Bytes.NONE, 0, 0);
+            node.base = null;
+            node.child = ++depth < KEPT_LEVELS ? node.child : null;
+        }
     }
 
     boolean isBeingRead() {
-        return head != NO_HEAD;
+        return head.array() != Bytes.NONE;
     }
 
     /** The fields and indexes that lead to a part of this node, or to the node itself if {@code part} is negative. */

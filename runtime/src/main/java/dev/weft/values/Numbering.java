@@ -75,6 +75,30 @@ final class Numbering {
         return larger;
     }
 
+    /** Forgets all, and keeps only a short list's room. */
+    void clear() {
+        if (index == null) {
+            Arrays.fill(items, 0, size, null);
+        } else {
+            items = new Object[4];
+            index = null;
+        }
+        size = 0;
+    }
+
+    /** The items as they are now, whatever becomes of this. */
+    Roster roster() {
+        return new Listed(index == null ? Arrays.copyOf(items, size) : items, size);
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Listed(Object[] items, int size) implements Roster {
+        @Override
+        public List<Object> objects() {
+            return Arrays.asList(items).subList(0, size);
+        }
+    }
+
     int size() {
         return size;
     }

@@ -6,11 +6,13 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +41,11 @@ final class ObjectKind extends Kind {
     /** Whether its hooks are needed, and no copy has yet shown that they work. Raced: the worst is another trial. */
     boolean isUntried;
 
+    private final boolean keepsHashes;
+    private final AtomicReference<IdentityHashMap<Object, Class<?>>> constants;
     private final @Nullable Slot hashCache;
     private final Slot[] primitives;
     private final boolean isBody;
-    private final Supplier<Object> blanks;
     private final @Nullable Quirk quirk;
     private final @Nullable Object jdkConstant;
 
@@ -72,8 +75,9 @@ final class ObjectKind extends Kind {
         dropsFields = transients.any();
         isUntried = transients.needHooks();
         hashUse = HashUse.of(type);
+        keepsHashes = hashUse.keepsHashes();
+        constants = Constants.announced(type);
         hashCache = hashUse.cache() == null ? null : slots.get(hashUse.cache());
-        blanks = Internals.blanks(type);
         quirk = Quirk.maybeOf(type, references);
         jdkConstant = Internals.isJdk(type) ? JdkConstants.maybeOf(type) : null;
     }
@@ -145,9 +149,16 @@ final class ObjectKind extends Kind {
         return some == null ? this : some.kindOf(value, this);
     }
 
+    /** Whether its objects need no look at what they are or hold. */
+    boolean isOrdinary() {
+        return !mayBeSentinel
+                && !dropsFields
+                && (!mayBeFixed || Objects.requireNonNull(constants.get()).isEmpty());
+    }
+
     @Override
     boolean keepsHashes() {
-        return hashUse.keepsHashes();
+        return keepsHashes;
     }
 
     boolean hasCarried() {
@@ -213,12 +224,12 @@ final class ObjectKind extends Kind {
     }
 
     Object blank(GraphReader reader) {
-        return isBody ? reader.body(type) : blanks.get();
+        return isBody ? reader.body(type) : Memory.blank(type);
     }
 
     /** A body that belongs to no shared object. */
     Object scratch() {
-        return blanks.get();
+        return Memory.blank(type);
     }
 
     @Override

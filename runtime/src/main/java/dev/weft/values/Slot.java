@@ -1,44 +1,26 @@
 package dev.weft.values;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes one field. A primitive travels as the bits of a long, so that it need not be boxed. */
 final class Slot {
-    private static final MethodType GET = MethodType.methodType(Object.class, Object.class);
-    private static final MethodType SET = MethodType.methodType(void.class, Object.class, Object.class);
-    private static final MethodType GET_BITS = MethodType.methodType(long.class, Object.class);
-    private static final MethodType SET_BITS = MethodType.methodType(void.class, Object.class, long.class);
-
     final Field field;
     final Primitive primitive;
-    private final MethodHandle getter;
-    private final MethodHandle setter;
+    final long offset;
+
+    private final Class<?> declarer;
+    private final Class<?> type;
+    private final int width;
 
     Slot(Field field) {
         this.field = field;
-        Class<?> type = field.getType();
-        primitive = Primitive.of(type);
-        try {
-            MethodHandles.Lookup lookup = Internals.LOOKUP;
-            MethodHandle get = lookup.findGetter(field.getDeclaringClass(), field.getName(), type);
-            MethodHandle set = lookup.findSetter(field.getDeclaringClass(), field.getName(), type);
-            if (type == double.class) {
-                get = MethodHandles.filterReturnValue(get, cast(Double.class, "doubleToRawLongBits", long.class, type));
-                set = MethodHandles.filterArguments(set, 1, cast(Double.class, "longBitsToDouble", type, long.class));
-            } else if (type == float.class) {
-                get = MethodHandles.filterReturnValue(get, cast(Float.class, "floatToRawIntBits", int.class, type));
-                set = MethodHandles.filterArguments(set, 1, cast(Float.class, "intBitsToFloat", type, int.class));
-            }
-            getter = type.isPrimitive() ? MethodHandles.explicitCastArguments(get, GET_BITS) : get.asType(GET);
-            setter = type.isPrimitive() ? MethodHandles.explicitCastArguments(set, SET_BITS) : set.asType(SET);
-        } catch (ReflectiveOperationException e) {
-            throw Internals.unchecked(e);
-        }
+        this.declarer = field.getDeclaringClass();
+        this.type = field.getType();
+        this.primitive = Primitive.of(type);
+        this.width = primitive.width;
+        this.offset = Memory.offset(field);
     }
 
     static Slot of(Class<?> owner, String name) {
@@ -50,42 +32,26 @@ final class Slot {
         throw new IllegalStateException("this JDK has no field " + owner.getName() + "." + name);
     }
 
-    private static MethodHandle cast(Class<?> owner, String name, Class<?> to, Class<?> from)
-            throws ReflectiveOperationException {
-        return Internals.LOOKUP.findStatic(owner, name, MethodType.methodType(to, from));
-    }
-
     boolean isReference() {
-        return primitive == Primitive.NONE;
+        return width == 0;
     }
 
     long bits(Object owner) {
-        try {
-            return (long) getter.invoke(owner);
-        } catch (Throwable e) {
-            throw Internals.unchecked(e);
-        }
+        return Memory.getBits(checked(owner), offset, width);
     }
 
     void setBits(Object owner, long bits) {
-        try {
-            setter.invoke(owner, bits);
-        } catch (Throwable e) {
-            throw Internals.unchecked(e);
-        }
+        Memory.putBits(checked(owner), offset, width, primitive == Primitive.BOOLEAN ? bits & 1 : bits);
+    }
+
+    private Object checked(Object owner) {
+        return declarer.cast(Objects.requireNonNull(owner));
     }
 
     /** The field's value, boxed if it is a primitive. */
     @Nullable
     Object get(Object owner) {
-        if (!isReference()) {
-            return primitive.box(bits(owner));
-        }
-        try {
-            return (Object) getter.invoke(owner);
-        } catch (Throwable e) {
-            throw Internals.unchecked(e);
-        }
+        return isReference() ? Memory.getReference(checked(owner), offset) : primitive.box(bits(owner));
     }
 
     /** The value of a field that is never null. */
@@ -98,13 +64,10 @@ final class Slot {
             setBits(owner, Primitive.bits(Objects.requireNonNull(value)));
             return;
         }
-        try {
-            setter.invoke(owner, value);
-        } catch (ClassCastException e) {
+        if (value != null && !type.isInstance(value)) {
             throw Conversions.mismatch(field, value);
-        } catch (Throwable e) {
-            throw Internals.unchecked(e);
         }
+        Memory.putReference(checked(owner), offset, value);
     }
 
     void copy(Object from, Object to) {

@@ -8,6 +8,7 @@ import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public final class ValueCodec implements Values {
 
     private final Scratch scratch = new Scratch();
 
+    /** Lent as the {@link Scratch} is. One that has thrown is not given back. */
+    private final AtomicReference<@Nullable GraphWriter> spareWriter = new AtomicReference<>();
+
+    private final AtomicReference<@Nullable GraphReader> spareReader = new AtomicReference<>();
+
     private final ClassValue<Boolean> concurrent = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
@@ -58,12 +64,37 @@ public final class ValueCodec implements Values {
 
     @Override
     public void write(Out out, @Nullable Object[] values, String what) {
-        new GraphWriter(kinds, out, MAX_CALL_BYTES, values).writeCall(what);
+        GraphWriter writer = writer(out, MAX_CALL_BYTES, values);
+        writer.writeCall(what);
+        giveBack(writer);
+    }
+
+    private GraphWriter writer(Out out, int limit, @Nullable Object[] roots) {
+        GraphWriter writer = spareWriter.getAndSet(null);
+        return writer == null ? new GraphWriter(kinds, out, limit, roots) : writer.begin(out, limit, roots);
+    }
+
+    private void giveBack(GraphWriter writer) {
+        writer.clear();
+        spareWriter.setRelease(writer);
+    }
+
+    private GraphReader reader(In in) {
+        GraphReader reader = spareReader.getAndSet(null);
+        return reader == null ? new GraphReader(kinds, in) : reader.begin(in);
+    }
+
+    private void giveBack(GraphReader reader) {
+        reader.clear();
+        spareReader.setRelease(reader);
     }
 
     @Override
     public @Nullable Object[] read(In in) {
-        return new GraphReader(kinds, in).readValues();
+        GraphReader reader = reader(in);
+        @Nullable Object[] values = reader.readValues();
+        giveBack(reader);
+        return values;
     }
 
     @Override
@@ -114,7 +145,7 @@ public final class ValueCodec implements Values {
     private byte[] write(Object body, ObjectKind kind, Drafts.@Nullable Entry entry, boolean enrols) {
         for (int attempt = 1; ; attempt++) {
             Out out = scratch.take();
-            GraphWriter writer = new GraphWriter(kinds, out, MAX_STATE_BYTES, new Object[] {body});
+            GraphWriter writer = writer(out, MAX_STATE_BYTES, new Object[] {body});
             writer.tape = entry != null && entry.wantsTape() ? new Tape(LEAST_DRAFT_BYTES / BYTES_PER_VALUE) : null;
             try {
                 writer.writeBody(body, kind);
@@ -127,13 +158,16 @@ public final class ValueCodec implements Values {
             }
             byte[] state = scratch.finish(out);
             if (enrols) {
-                kinds.references.enrol(body, state, writer);
+                kinds.references.enrol(body, state, writer.roster());
             }
             if (state.length >= LEAST_DRAFT_BYTES && entry != null) {
                 remember(entry, state, writer);
             } else if (state.length >= LEAST_DRAFT_BYTES) {
                 kind.hasBeenLarge = true;
                 drafts.put(new Drafts.Entry(body));
+            }
+            if (writer.tape == null) {
+                giveBack(writer);
             }
             return state;
         }
@@ -152,9 +186,10 @@ public final class ValueCodec implements Values {
 
     @Override
     public void load(Object body, byte[] state) {
-        GraphReader reader = new GraphReader(kinds, new In(state));
+        GraphReader reader = reader(new In(state));
         reader.readBody(body);
-        kinds.references.enrol(body, state, reader);
+        kinds.references.enrol(body, state, reader.roster());
+        giveBack(reader);
     }
 
     @Override

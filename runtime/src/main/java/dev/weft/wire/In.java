@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /** Reads what {@link Out} wrote. Input that ends early or has an impossible length is an IllegalArgumentException. */
 public final class In {
-    private final byte[] bytes;
-    private final int limit;
+    private byte[] bytes;
+    private int limit;
     private int position;
 
     public In(byte[] bytes) {
@@ -17,6 +17,14 @@ public final class In {
         this.bytes = bytes;
         this.position = offset;
         this.limit = offset + length;
+    }
+
+    /** Starts again on these bytes. */
+    public In reset(byte[] source, int offset, int length) {
+        bytes = source;
+        position = offset;
+        limit = offset + length;
+        return this;
     }
 
     public int u8() {

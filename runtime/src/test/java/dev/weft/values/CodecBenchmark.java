@@ -14,9 +14,12 @@ final class CodecBenchmark {
     static final class Counter {
         long count;
         final long[] totals = new long[16];
+        final byte[] details = new byte[64];
     }
 
     record Order(String id, String customer, int weight, List<String> stops) {}
+
+    record Plan(long id, int shipment, int[] route, boolean reserves) {}
 
     private CodecBenchmark() {}
 
@@ -28,15 +31,24 @@ final class CodecBenchmark {
         codec.load(counter, state);
         System.out.printf("first save and load: %d ms, %d bytes%n", (cpuNanos() - start) / 1_000_000, state.length);
 
-        Object[] arguments = {new Order("S-1742", "kestrel-north", 12, List.of("Hull", "Leeds", "York"))};
-        Out out = new Out(1024);
         time("save", () -> codec.save(counter));
         time("load", () -> codec.load(counter, state));
-        time("write", () -> {
+        call(codec, "texts", new Order("S-1742", "kestrel-north", 12, List.of("Hull", "Leeds", "York")));
+        call(codec, "numbers", new Plan(7, 3, new int[7], true), 2);
+        call(codec, "result", 5);
+    }
+
+    private static void call(ValueCodec codec, String name, Object... values) {
+        Out out = new Out(1024);
+        time("write " + name, () -> {
             out.truncate(0);
-            codec.write(out, arguments, "the arguments");
+            codec.write(out, values, "the arguments");
         });
-        time("read", () -> codec.read(new In(out.array(), 0, out.size())));
+        time("read " + name, () -> codec.read(new In(out.array(), 0, out.size())));
+    }
+
+    private static long allocated() {
+        return ((com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
     }
 
     private static long cpuNanos() {
@@ -44,8 +56,10 @@ final class CodecBenchmark {
     }
 
     private static void time(String name, Runnable step) {
+        long bytes = 0;
         long[] nanos = new long[ROUNDS];
         for (int round = 0; round < ROUNDS; round++) {
+            bytes = allocated();
             long start = cpuNanos();
             for (int i = 0; i < TIMES; i++) {
                 step.run();
@@ -53,6 +67,6 @@ final class CodecBenchmark {
             nanos[round] = (cpuNanos() - start) / TIMES;
         }
         Arrays.sort(nanos);
-        System.out.printf("%s: %d ns%n", name, nanos[ROUNDS / 2]);
+        System.out.printf("%s: %d ns, %d bytes allocated%n", name, nanos[ROUNDS / 2], (allocated() - bytes) / TIMES);
     }
 }

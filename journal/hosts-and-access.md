@@ -15,6 +15,10 @@ A missing `/proc/PID` counted as proof, because `hidepid` was thought to hide on
 user in another group. Now `kill(pid, 0)` must give `ESRCH` too. Reading the mount's options was rejected, since it covers one way of
 hiding and the signal covers all. The call is linked at start, so that the first crash does not pay for it.
 
+Called with `invokeExact`, it stopped 3 of 84 starts of a node: `WrongMethodTypeException`, between two equal method types. The JDK compares
+them by identity, and had come to hold two. We guessed that the collector cleared a live weak reference, but a loop of collections and
+look-ups showed none, under Shenandoah or G1. The cause is unknown. With `invoke`, 130 of 130 starts got past the call.
+
 ## The handshake on loopback
 
 Its proofs named no address, so whoever held a dead member's port could pass them on and keep the connection. They now cover both
@@ -30,6 +34,11 @@ image that is built on one machine without a cache on all others. The code is le
 `weft machine` skips a controller's name that does not resolve, but keeps looking: the name may be its own, and come late. Skipping it
 for good would have left a cluster with two controllers and no error. Hosts that Ratis's URIs or a certificate cannot hold are refused by
 `init`, because they can never be changed.
+
+## Shutdown hooks
+
+`weft run` left the cluster in a public hook, and those all run at once. It now uses the last of the JDK's own shutdown slots, which run in
+order. It also leaves the loop running, since the thread that called `System.exit` may be one of the loop's.
 
 ## JSON
 

@@ -2,11 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.loop.VirtualThreads;
 import dev.weft.thread.Message.ToHead;
-import java.lang.ref.WeakReference;
-import java.util.Collections;
-import java.util.Map;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -20,26 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JavaThreads {
     /** The runtime's own threads are found through their scheduler instead, which costs a call nothing. */
-    private static final Map<Thread, WeakReference<Strand>> ORDINARY = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final ThreadMap<Strand> ORDINARY = new ThreadMap<>();
 
-    private static final Set<Thread> PERMITS =
-            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
-
-    /** Until the application unparks a thread, a call need not look for a permit. */
-    private static volatile boolean anyPermits;
+    private static final ThreadMap<Thread> PERMITS = new ThreadMap<>();
 
     private JavaThreads() {}
 
     static void attached(Thread thread, Strand strand) {
-        ORDINARY.put(thread, new WeakReference<>(strand));
+        ORDINARY.put(thread, strand);
     }
 
     private static @Nullable Strand strandOf(Thread thread) {
-        if (VirtualThreads.gateOf(thread) instanceof Strand strand) {
-            return strand;
-        }
-        WeakReference<Strand> ordinary = ORDINARY.get(thread);
-        return ordinary == null ? null : ordinary.get();
+        return VirtualThreads.gateOf(thread) instanceof Strand strand ? strand : ORDINARY.get(thread);
     }
 
     /** What one thread can see of another. */
@@ -88,13 +75,12 @@ public final class JavaThreads {
     }
 
     static void givePermit(Thread thread) {
-        anyPermits = true;
-        PERMITS.add(thread);
+        PERMITS.put(thread, thread);
         LockSupport.unpark(thread);
     }
 
     /** Takes the calling thread's permit from the application, if it has one. */
     static boolean takePermit() {
-        return anyPermits && PERMITS.remove(Thread.currentThread());
+        return PERMITS.remove(Thread.currentThread());
     }
 }

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the controllers have agreed, as of one epoch. Immutable. */
 public interface View {
-    /** See {@link #isLarge}. */
-    int FEW_MEMBERS = 32;
-
     /** Rises with every change. */
     long epoch();
 
@@ -23,11 +20,6 @@ public interface View {
     long stableEpoch();
 
     Collection<Member> members();
-
-    /** Whether two given members seldom talk, and some member is always having a slow moment. */
-    default boolean isLarge() {
-        return members().size() > FEW_MEMBERS;
-    }
 
     /** Null if that incarnation is evicted, has left, or joined after this view. */
     @Nullable

@@ -131,7 +131,6 @@ final class Feed {
                 hasRoom = body.bool();
                 lastWrite = body.i64();
             }
-            case CHUNK_TAKEN -> sendChunk();
             case LINEUP_STORED -> lineupOwed = number >= lineupOwed ? 0 : lineupOwed;
             case NO_ROOM -> pause();
             default -> throw new IllegalArgumentException("a leader was sent " + item);
@@ -179,7 +178,8 @@ final class Feed {
                                 peer.live().add(Item.RECORD, replica.shard, session, stamp, change, offset, length));
     }
 
-    private void sendChunk() {
+    /** Does nothing once the last has gone. */
+    void sendChunk() {
         if (scan == null) {
             return;
         }

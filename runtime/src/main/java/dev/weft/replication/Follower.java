@@ -65,7 +65,7 @@ final class Follower {
             case COPY_START -> staged = site.store.stage(replica.shard);
             case CHUNK -> {
                 Objects.requireNonNull(staged).install(body, offset, length);
-                site.whenDurable(() -> answer(Item.CHUNK_TAKEN, 0));
+                site.whenDurable(() -> answer(Item.CHUNK_TAKEN, site.isShortOfCores() ? 1 : 0));
             }
             case LINEUP -> site.whenDurable(() -> answer(Item.LINEUP_STORED, number));
             case COPY_END -> {

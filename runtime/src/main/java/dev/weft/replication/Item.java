@@ -34,7 +34,7 @@ enum Item {
     POSITION,
     /** Number: the stamp up to which the copy is on disk. */
     ACK,
-    /** A chunk is on disk. */
+    /** A chunk is on disk. Number: 1 if the node is short of cores. */
     CHUNK_TAKEN,
     /** The node has that lineup on disk. */
     LINEUP_STORED,

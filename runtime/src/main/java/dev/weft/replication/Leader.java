@@ -38,10 +38,15 @@ final class Leader implements Flusher.Copies {
     private static final long MOVE_PATIENCE_NANOS = 10_000_000_000L;
 
     /**
-     * A node warms up only by serving, and is in one balancing hand-over at a time. In a large cluster nodes share full
-     * machines, so each such hand-over waits this long, and a cold node's load rises in steps.
+     * A node warms up only by serving, and is in one balancing hand-over at a time. So each such hand-over waits, and a
+     * cold node's load rises in steps. The more other nodes there are, the less they need its help, and the longer the wait.
      */
-    private static final long PACE_NANOS = 4_000_000_000L;
+    private static final long PACE_PER_NODE_NANOS = 100_000_000;
+
+    private static final long LONGEST_PACE_NANOS = 4_000_000_000L;
+
+    /** A full copy rests this long after each chunk while either end is short of cores. */
+    private static final long CHUNK_REST_NANOS = 30_000_000;
 
     private static final long NOT_YET = Long.MAX_VALUE;
 
@@ -84,7 +89,7 @@ final class Leader implements Flusher.Copies {
     private long moveFloor = NOT_YET;
 
     private long moveProgressNanos;
-    private boolean paced;
+    private long paceNanos;
     private int ownLineupsOwed;
 
     /** Any report that counts raises the revision, so a second for the same one could only be ignored. */
@@ -127,9 +132,10 @@ final class Leader implements Flusher.Copies {
         boolean newVoters = now.lineup() != entry.lineup();
         entry = now;
         stable = view.stableEpoch() >= now.fence();
-        paced = now.successor() != Node.NONE
-                && view.isLarge()
-                && !layout.nodes().get(self).draining();
+        boolean balancing =
+                now.successor() != Node.NONE && !layout.nodes().get(self).draining();
+        int otherNodes = layout.nodes().size() - now.voters().size();
+        paceNanos = balancing ? Math.min(LONGEST_PACE_NANOS, otherNodes * PACE_PER_NODE_NANOS) : 0;
         if (revised) {
             reported = false;
             moveFloor = NOT_YET;
@@ -185,14 +191,29 @@ final class Leader implements Flusher.Copies {
                 }
             } else if (item == Item.MISSED) {
                 takeMissed(feed, number, body, offset, length);
+            } else if (item == Item.CHUNK_TAKEN) {
+                chunkTaken(feed, session, number != 0);
             } else {
-                if (item == Item.CHUNK_TAKEN) {
-                    moveProgressNanos = site.loop.nanoTime();
-                }
                 feed.receive(item, number, new In(body, offset, length));
                 step();
             }
             return;
+        }
+    }
+
+    /** A copy that saves are waiting for never rests. */
+    private void chunkTaken(Feed feed, long session, boolean receiverIsBusy) {
+        moveProgressNanos = site.loop.nanoTime();
+        if ((receiverIsBusy || site.isShortOfCores()) && firstBackup() != null) {
+            site.loop.schedule(CHUNK_REST_NANOS, () -> {
+                if (equals(replica.leader) && feeds.contains(feed) && feed.isSession(feed.incarnation(), session)) {
+                    feed.sendChunk();
+                    step();
+                }
+            });
+        } else {
+            feed.sendChunk();
+            step();
         }
     }
 
@@ -427,7 +448,7 @@ final class Leader implements Flusher.Copies {
     /** All of the target must keep up, not just its quorum, as saves will wait for each to store the new lineup. */
     private boolean moveReady() {
         IntList needed = entry.target().isEmpty() ? IntList.of(entry.successor()) : entry.target();
-        boolean early = paced && site.loop.nanoTime() - moveProgressNanos < PACE_NANOS;
+        boolean early = site.loop.nanoTime() - moveProgressNanos < paceNanos;
         if (early || !needed.intStream().allMatch(this::caughtUp)) {
             return false;
         }
@@ -456,7 +477,7 @@ final class Leader implements Flusher.Copies {
                     .ifPresent(feed -> report(Kind.DISK_STALLED, feed.node));
         } else if (!entry.still() && site.loop.nanoTime() - moveProgressNanos > MOVE_PATIENCE_NANOS) {
             report(Kind.MOVE_STUCK, Node.NONE);
-        } else if (paced) {
+        } else if (paceNanos > 0) {
             reportNews();
         } else if (entry.still() && isOnlyWitness()) {
             reported = true;

@@ -108,7 +108,11 @@ final class Outbox {
 
     /** The next message to one peer on one lane. */
     final class Batch implements Writable {
+        /** Sends it at the end of the loop's batch. */
+        final Runnable sendSoon = this::sendSoon;
+
         private final long to;
+        private final long from = membership.self();
         private final Lane lane;
         private Out items = new Out();
         private long backlog;
@@ -152,8 +156,8 @@ final class Outbox {
             sendSoon();
         }
 
-        void sendSoon() {
-            if (!isDue) {
+        private void sendSoon() {
+            if (!isDue && from == membership.self()) {
                 isDue = true;
                 due.add(this);
                 flushLater();

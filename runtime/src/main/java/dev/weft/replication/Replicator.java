@@ -296,7 +296,8 @@ public final class Replicator implements Shards {
                     replica.copy().expect(message.array(), offset, length);
                 }
             } else if (item == Item.SYNC) {
-                sync(site.outbox.peer(from));
+                // Records on disk have put their acknowledgements in the batch by the time that this runs.
+                site.whenDurable(site.outbox.peer(from).live().sendSoon);
             } else if (replica != null) {
                 deliver(replica, from, session, item, number, message.array(), offset, length);
             }
@@ -314,16 +315,6 @@ public final class Replicator implements Shards {
         } else if (replica.follower != null && replica.follower.isSession(from, session)) {
             replica.follower.receive(item, number, body, offset, length);
         }
-    }
-
-    /** Records on disk have put their acknowledgements in the peer's batch by the time that the action runs. */
-    private void sync(Outbox.Peer peer) {
-        long incarnation = membership.self();
-        site.whenDurable(() -> {
-            if (membership.self() == incarnation && self != Node.NONE) {
-                peer.live().sendSoon();
-            }
-        });
     }
 
     /** This view is as new as the sender's, so a probe that does not match it is out of date. */

@@ -52,6 +52,10 @@ final class Site {
         }
     }
 
+    boolean isShortOfCores() {
+        return loop.paceNanos() > 0 || loop.isOverloaded();
+    }
+
     long newSession() {
         return ++lastSession;
     }

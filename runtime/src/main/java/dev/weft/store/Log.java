@@ -3,6 +3,8 @@ package dev.weft.store;
 import dev.weft.loop.Loop;
 import dev.weft.wire.Bytes;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,9 @@ final class Log {
     private final LongConsumer onDurable;
     private final Runnable flush = this::flush;
     private final Runnable syncOld = this::syncOld;
+    private final Runnable cut = this::cut;
+    private final Background.Work writeFrame = this::writeFrame;
+    private final Consumer<@Nullable Throwable> written = this::written;
     private final int ampleBytes;
     final Segments segments;
 
@@ -215,7 +220,7 @@ final class Log {
         }
         long gap = Math.max(busy ? BUSY_GAP_NANOS : 0, PACES_PER_COMMIT * loop.paceNanos());
         if (now - cutAtNanos < gap && gathering.size() < ampleBytes) {
-            loop.schedule(cutAtNanos + gap - now, this::cut);
+            loop.schedule(cutAtNanos + gap - now, cut);
         } else {
             cut();
         }
@@ -242,25 +247,25 @@ final class Log {
                 current = spare;
             }
         }
-        Segment segment = current;
-        if (segment == null) {
+        if (current == null) {
             state = State.BLOCKED;
             return;
         }
         state = State.WRITING;
-        FrameBuffer frame = writing;
-        long offset = segment.offset;
-        long start = durable;
-        long floor = writingFloor;
-        writer.start(
-                () -> frame.commit(open(segment), offset, segment.number, owner, salt, start, floor),
-                thrown -> written(segment, thrown));
+        writer.start(writeFrame, written);
         if (writingAwaited || wanted) {
             writer.await();
         }
     }
 
-    private void written(Segment segment, @Nullable Throwable thrown) {
+    /** Runs on the writer. The loop changes none of what it reads until it has heard the outcome. */
+    private void writeFrame() throws IOException {
+        Segment segment = Objects.requireNonNull(current);
+        writing.commit(open(segment), segment.offset, segment.number, owner, salt, durable, writingFloor);
+    }
+
+    private void written(@Nullable Throwable thrown) {
+        Segment segment = Objects.requireNonNull(current);
         if (thrown != null) {
             fail(thrown);
             segment.reusable = false;

@@ -42,6 +42,7 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     private boolean alive = true;
 
     long bulkBytes;
+    boolean overloaded;
 
     /** Counts the pieces of work that it has run, the disk's included. */
     long runs;
@@ -216,6 +217,11 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
         boolean[] cancelled = {false};
         time.after(delayNanos, () -> run(cancelled[0] ? () -> {} : task));
         return () -> cancelled[0] = true;
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return overloaded;
     }
 
     @Override

@@ -68,6 +68,7 @@ class RandomFaultsTest {
 
         private void inject(int index) {
             FakeNode node = cluster.nodes.get(index);
+            node.overloaded = !node.overloaded;
             switch (random.nextInt(14)) {
                 case 0, 1 -> cluster.crash(index, span());
                 case 2, 3 -> restart(index);

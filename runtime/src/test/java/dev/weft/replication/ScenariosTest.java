@@ -99,6 +99,25 @@ class ScenariosTest {
     }
 
     @Test
+    void aCopyRestsWhileEitherEndIsShortOfCores() {
+        for (int busy = -1; busy < 2; busy++) {
+            Cluster cluster = running(2, 1);
+            cluster.time.steady = true;
+            FakeNode primary = cluster.primary(0);
+            byte[] value = new byte[3 << 20];
+            primary.run(() -> cluster.ledgers.getFirst().write(primary, Ref.of("T", "large"), value));
+            cluster.settleAndCheck();
+            cluster.add("new");
+            primary.overloaded = busy == 0;
+            cluster.nodes.getLast().overloaded = busy == 1;
+            cluster.await("the first chunk", () -> bulkBytes(cluster) > 0);
+            assertThat(cluster.time.runUntil(() -> bulkBytes(cluster) > value.length, 300 * MILLI))
+                    .isEqualTo(busy < 0);
+            cluster.settleAndCheck();
+        }
+    }
+
+    @Test
     void aDrainedNodeKeepsNothing() {
         Cluster cluster = running(4, 12);
         cluster.controllers.placer.drain("n2", true);

@@ -14,6 +14,9 @@ enum Scenario {
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     SLOW_MEMBER(40, Scripts::slowMember),
     TWO_OUT(5, Scripts::twoOut),
+    CALLERS_OUT_OF_REACH(100, scripts -> scripts.interrupts().callersOutOfReach()),
+    HEAD_CUT_OFF(100, scripts -> scripts.interrupts().headCutOff()),
+    TRACKERS_LOST(100, scripts -> scripts.interrupts().trackersLost()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);
 

@@ -64,6 +64,21 @@ class SimulationTest {
         assertPasses(2, Scenario.COLD_RETURN);
     }
 
+    @Test
+    void anInterruptIsInTimeWhateverTheCallersOfItsHeadDo() throws InterruptedException {
+        assertPasses(3, Scenario.CALLERS_OUT_OF_REACH);
+    }
+
+    @Test
+    void anInterruptIsInTimeIfOnlyItsSenderCanReachTheHead() throws InterruptedException {
+        assertPasses(1, Scenario.HEAD_CUT_OFF);
+    }
+
+    @Test
+    void anInterruptTakesTwoHopsAlsoAfterItsTrackerIsLost() throws InterruptedException {
+        assertPasses(1, Scenario.TRACKERS_LOST);
+    }
+
     private static void assertPasses(int seeds, Scenario scenario) throws InterruptedException {
         assertThat(sweep(seeds, scenario))
                 .hasSize(seeds)

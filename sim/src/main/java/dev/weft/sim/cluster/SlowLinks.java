@@ -18,6 +18,9 @@ public final class SlowLinks implements Links {
     /** The incarnation whose messages queue, or 0. */
     private long holding;
 
+    /** Messages sent on the lane that interrupts take. */
+    public int urgentSent;
+
     SlowLinks(Links links, SimProcess process, Membership membership) {
         this.links = links;
         this.process = process;
@@ -56,6 +59,7 @@ public final class SlowLinks implements Links {
 
     @Override
     public void send(long to, Lane lane, Writable message) {
+        urgentSent += lane == Lane.URGENT ? 1 : 0;
         links.send(to, lane, message);
     }
 

@@ -39,6 +39,10 @@ public final class Scripts {
         this.workload = workload;
     }
 
+    public InterruptScripts interrupts() {
+        return new InterruptScripts(cluster, faults, workload, this::owner);
+    }
+
     public void random() {
         faults.planRandom();
     }

@@ -72,7 +72,7 @@ final class Interpreter {
                 observer.token(hold(step), place, threads.fencingToken(ref(step)));
                 observer.exposed(step.plan);
             }
-            case INTERRUPT -> interrupt(Objects.requireNonNull(step.plan.target));
+            case INTERRUPT -> interrupt(step.plan, Objects.requireNonNull(step.plan.target));
             case WRITE -> write(step, 0);
             case MARK -> mark(step);
             case READ -> {
@@ -180,7 +180,7 @@ final class Interpreter {
                 threads.await(ref(step), step.nanos);
                 released(hold);
             } catch (InterruptedException e) {
-                observer.raised(step.plan);
+                foundInterrupt(step.plan);
             }
             hold.waiting = false;
             observer.entered(hold, place);
@@ -195,12 +195,18 @@ final class Interpreter {
         observer.finished(step, place);
     }
 
-    private void interrupt(Plan target) {
+    private void interrupt(Plan sender, Plan target) {
         if (target.thread != null) {
+            target.offered = sender.causes();
             observer.interrupting(target, place);
             threads.interrupt(target.thread);
             observer.interrupted(target);
         }
+    }
+
+    private void foundInterrupt(Plan plan) {
+        plan.foundInterrupt = true;
+        observer.raised(plan);
     }
 
     /** A dead thread is woken by an interrupt too, so the status counts only if the poll lets the thread go on. */
@@ -208,7 +214,7 @@ final class Interpreter {
         threads.poll();
         observer.running(step, place);
         if (Thread.interrupted()) {
-            observer.raised(step.plan);
+            foundInterrupt(step.plan);
         }
     }
 

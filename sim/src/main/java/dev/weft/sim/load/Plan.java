@@ -23,6 +23,11 @@ public final class Plan {
     /** The released writes that the thread has read or made. */
     public Write.@Nullable Seen seen;
 
+    /** What its interrupter had seen. Once it has found the interrupt, its writes and its success follow those too. */
+    Write.@Nullable Seen offered;
+
+    boolean foundInterrupt;
+
     /** The plan that its {@code INTERRUPT} step is for. */
     public @Nullable Plan target;
 
@@ -50,6 +55,15 @@ public final class Plan {
         if (seen == null || seen.write() != write) {
             seen = new Write.Seen(write, seen);
         }
+    }
+
+    /** What a write of this thread follows, if it is made now. */
+    Write.@Nullable Seen causes() {
+        Write.Seen all = seen;
+        for (Write.Seen next = foundInterrupt ? offered : null; next != null; next = next.rest()) {
+            all = new Write.Seen(next.write(), all);
+        }
+        return all;
     }
 
     @Override

@@ -78,13 +78,14 @@ final class Planner {
         plan.root.add(Kind.CALL, gate).add(Kind.GIVE, gate);
     }
 
-    /** Sends from its origin or from a relay. A first visit makes the relay, since that write is one to wait for. */
+    /** Sends from its origin, or from a relay, where it may have released writes that are not saved yet. */
     void interrupter(Plan plan) {
         Step at = plan.root;
-        if (timeline.chance(0.5)) {
-            int relay = anyRelay();
-            at.add(Kind.VISIT, relay);
-            at = at.add(Kind.VISIT, relay);
+        if (timeline.chance(0.6)) {
+            at = at.add(Kind.VISIT, anyRelay());
+            if (timeline.chance(0.7)) {
+                chain(at, SHIPMENTS, 2);
+            }
         }
         at.add(Kind.INTERRUPT, -1);
     }

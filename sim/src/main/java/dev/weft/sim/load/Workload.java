@@ -137,6 +137,32 @@ public final class Workload {
         return plan;
     }
 
+    /** As {@link #sleepAtEndOf}, but from the last object it makes short calls to the others, for over a second. */
+    public Plan roamFromEndOf(List<Ref> chain, List<Ref> others, MemberHost origin) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        Step at = plan.root;
+        for (Ref ref : chain) {
+            at = at.add(Step.Kind.VISIT, objects().indexOf(ref));
+        }
+        for (long nanos = 0; nanos < 1_500 * Timeline.MILLI; ) {
+            Step stay = at.add(Step.Kind.VISIT, objects().indexOf(timeline.any(others)))
+                    .add(Step.Kind.COMPUTE, -1);
+            stay.nanos = timeline.between(0, 20 * Timeline.MILLI);
+            nanos += stay.nanos;
+        }
+        launch(plan, origin);
+        return plan;
+    }
+
+    /** Starts a thread that only interrupts the target. */
+    public void interrupt(Plan target, MemberHost from) {
+        Plan plan = blank();
+        plan.target = target;
+        plan.root.add(Step.Kind.INTERRUPT, -1);
+        launch(plan, from);
+    }
+
     public int started() {
         return plans.size();
     }
@@ -307,6 +333,9 @@ public final class Workload {
         live.remove(plan);
         if (failure == null) {
             succeeded++;
+            if (!plan.ordinary) {
+                plan.seen = plan.causes();
+            }
             observers.exposed(plan);
         } else if (!(failure instanceof ThreadFailedError)) {
             timeline.crashed(failure);

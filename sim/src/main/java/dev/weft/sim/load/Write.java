@@ -33,7 +33,7 @@ public final class Write {
         this.field = field;
         this.parent = parent;
         this.plan = plan;
-        this.followed = plan == null ? null : plan.seen;
+        this.followed = plan == null ? null : plan.causes();
         this.depth = parent == null ? 0 : parent.depth + 1;
         this.released = plan == null;
     }

@@ -38,6 +38,10 @@ final class Deadlines {
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
     static final class Watch {
         private final Route call;
+
+        /** The member whose heartbeat last named the thread, or 0. */
+        long head;
+
         private long progressAt;
         private long[] chain = Baggage.NONE;
         private int unservedShard = NO_SHARD;
@@ -91,6 +95,7 @@ final class Deadlines {
             }
             Watch watch = watch(site.strands.get(new ThreadId(site.self, heads[start])));
             if (watch != null) {
+                watch.head = from;
                 gotOn(watch, Arrays.copyOfRange(heads, start + 1, end), now);
             }
         }

@@ -179,6 +179,10 @@ final class Interrupts {
         Strand strand = strands.get(thread);
         if (strand != null && strand.outcall != null) {
             chase(strand, interrupt);
+            if (strand.deadline != null && strand.deadline.head != 0 && strand.deadline.head != self) {
+                // Heartbeats make the origin one more tracker, at no cost.
+                messenger.send(strand.deadline.head, Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+            }
         } else if (interrupt.leg() == Leg.TO_TRACKER || interrupt.leg() == Leg.TO_HEAD) {
             messenger.send(thread.origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
         }

@@ -18,8 +18,8 @@ public final class SlowLinks implements Links {
     /** The incarnation whose messages queue, or 0. */
     private long holding;
 
-    /** Messages sent on the lane that interrupts take. */
-    public int urgentSent;
+    /** Copies of interrupts that this process has sent. */
+    public int interruptsSent;
 
     SlowLinks(Links links, SimProcess process, Membership membership) {
         this.links = links;
@@ -59,7 +59,7 @@ public final class SlowLinks implements Links {
 
     @Override
     public void send(long to, Lane lane, Writable message) {
-        urgentSent += lane == Lane.URGENT ? 1 : 0;
+        interruptsSent += message.getClass().getSimpleName().equals("Interrupt") ? 1 : 0;
         links.send(to, lane, message);
     }
 

@@ -71,6 +71,7 @@ public final class InterruptScripts {
                         Stream.of(origin), chain.stream().limit(CALLERS).map(owner))
                 .flatMap(host -> host.machine.hosts.stream())
                 .toList();
+        workload.stop(); // other plans could lose both a caller and their tracker, which P3 does not cover
         // An object's first call saves, which a fault would hold up.
         workload.sleepAtEndOf(objects, origin, 0);
         faults.after(2 * SECOND, () -> {
@@ -110,29 +111,29 @@ public final class InterruptScripts {
         });
     }
 
-    /** Heads find other trackers for those that are lost, so that a cancel still takes two messages and an answer. */
+    /** Heads find other trackers for those that are lost, so that a cancel still takes two messages. */
     public void trackersLost() {
         startSleepers();
         MemberHost lost = owner.apply(objects.get(CALLERS + 1));
         faults.planPowerCut(lost.machine, 2 * SECOND, 20 * SECOND);
         faults.after(12 * SECOND, workload::stop);
         faults.after(20 * SECOND, () -> {
-            int before = urgentMessages();
+            int before = copiesSent();
             cancelAll();
             faults.after(LIMIT_NANOS, () -> {
-                int spent = urgentMessages() - before;
-                if (spent > 3 * PLANS) {
+                int spent = copiesSent() - before;
+                if (spent > 2 * PLANS) {
                     timeline.fail("Cost", PLANS + " interrupts took " + spent + " messages");
                 }
             });
         });
     }
 
-    private int urgentMessages() {
+    private int copiesSent() {
         return cluster.members.stream()
                 .map(MemberHost::stack)
                 .filter(Objects::nonNull)
-                .mapToInt(stack -> stack.links.urgentSent)
+                .mapToInt(stack -> stack.links.interruptsSent)
                 .sum();
     }
 

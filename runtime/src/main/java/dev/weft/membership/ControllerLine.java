@@ -75,6 +75,10 @@ final class ControllerLine implements Network.Receiver {
         }
     }
 
+    boolean awaitsAnswer() {
+        return unansweredTicks > 0;
+    }
+
     boolean isOpen() {
         return connection != null;
     }

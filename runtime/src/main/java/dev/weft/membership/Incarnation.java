@@ -79,10 +79,18 @@ final class Incarnation {
             fetch();
             outbox.tick(view, number);
             long left = deadline - clock.getAsLong();
-            if (left < Timing.RENEW) {
+            if (left < Timing.RETRY) {
                 loop.schedule(Math.max(0, left), this::endIfLate);
             }
         }
+    }
+
+    /** Whether the requests sent since then have renewed the lease, and nothing else is open. */
+    boolean isAnswered(long since) {
+        return leaseStart >= since
+                && wantedEpoch <= view.epoch()
+                && outbox.isSettled(view, number)
+                && lines.stream().noneMatch(ControllerLine::awaitsAnswer);
     }
 
     void renew(ControllerLine line) {

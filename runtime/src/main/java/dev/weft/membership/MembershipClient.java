@@ -59,6 +59,11 @@ public final class MembershipClient implements Membership {
     private @Nullable Incarnation held;
 
     private int ticks;
+    private long tickAt;
+
+    /** The next tick, unless that has been put off. */
+    private Loop.@Nullable Timer retry;
+
     private String waitingFor = "";
     private Runnable whenLeft = () -> {};
 
@@ -149,12 +154,12 @@ public final class MembershipClient implements Membership {
 
     @Override
     public void complain(long peer) {
-        ask(outbox -> outbox.sayOncePerTick(new ToController.Complain(peer)));
+        ask(outbox -> outbox.saySparingly(new ToController.Complain(peer)));
     }
 
     @Override
     public void suspect(long peer) {
-        ask(outbox -> outbox.sayOncePerTick(new ToController.Suspect(peer)));
+        ask(outbox -> outbox.saySparingly(new ToController.Suspect(peer)));
     }
 
     @Override
@@ -181,7 +186,8 @@ public final class MembershipClient implements Membership {
         if (phase == Phase.LEAVING || phase == Phase.STOPPED) {
             return;
         }
-        loop.schedule(Timing.RENEW, this::tick);
+        tickAt = now();
+        retry = loop.schedule(Timing.RETRY, this::tick);
         lines.forEach(ControllerLine::tick);
         if (held != null) {
             held.tick();
@@ -189,6 +195,15 @@ public final class MembershipClient implements Membership {
         if (phase == Phase.JOINING) {
             accusers.tick();
             join();
+        }
+    }
+
+    /** With nothing to repeat, the next tick only renews. Moving its timer now saves a wake-up. */
+    private void restIfAnswered() {
+        if (retry != null && held != null && held.isAnswered(tickAt)) {
+            retry.cancel();
+            retry = null;
+            loop.schedule(Math.max(0, tickAt + Timing.RENEW - now()), this::tick);
         }
     }
 
@@ -304,6 +319,7 @@ public final class MembershipClient implements Membership {
                 stop();
             } else if (held != null) {
                 held.received(line, message);
+                restIfAnswered();
             }
         }
 

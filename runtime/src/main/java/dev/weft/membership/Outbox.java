@@ -4,9 +4,9 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.ToController.Place;
 import dev.weft.membership.ToController.Report;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  */
 final class Outbox {
     private static final int REPORTS_PER_MESSAGE = 4_096;
+    private static final long SAY_AGAIN_NANOS = 200 * Timing.MILLI;
 
     private final Loop loop;
     private final Consumer<ToController> sender;
@@ -32,8 +33,8 @@ final class Outbox {
 
     private long sentByTickBefore;
 
-    /** What {@link #sayOncePerTick} has sent since the last tick. */
-    private final Set<ToController> saidThisTick = new HashSet<>();
+    /** When {@link #saySparingly} last sent each message. */
+    private final Map<ToController, Long> saidAt = new HashMap<>();
 
     Outbox(Loop loop, Consumer<ToController> sender) {
         this.loop = loop;
@@ -55,8 +56,9 @@ final class Outbox {
     }
 
     /** For a message that its caller repeats anyway. */
-    void sayOncePerTick(ToController message) {
-        if (saidThisTick.add(message)) {
+    void saySparingly(ToController message) {
+        saidAt.values().removeIf(at -> loop.nanoTime() - at >= SAY_AGAIN_NANOS);
+        if (saidAt.putIfAbsent(message, loop.nanoTime()) == null) {
             sender.accept(message);
         }
     }
@@ -70,7 +72,6 @@ final class Outbox {
     }
 
     void tick(ClusterView view, long self) {
-        saidThisTick.clear();
         if (placed < sentByTickBefore) {
             placesSent = placed;
             sentByLastTick = 0;
@@ -83,9 +84,17 @@ final class Outbox {
 
     /** Repeats all that is small. A new leader has heard none of it. */
     void repeat(ClusterView view, long self) {
-        if (report.epoch() > view.stableEpoch() || !report.stuck().equals(view.stuckOn(self))) {
+        if (!shows(view, self)) {
             sender.accept(report);
         }
+    }
+
+    boolean isSettled(ClusterView view, long self) {
+        return places.isEmpty() && shows(view, self);
+    }
+
+    private boolean shows(ClusterView view, long self) {
+        return report.epoch() <= view.stableEpoch() && report.stuck().equals(view.stuckOn(self));
     }
 
     private void sendPlaces() {

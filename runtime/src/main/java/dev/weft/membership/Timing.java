@@ -8,8 +8,11 @@ package dev.weft.membership;
 public final class Timing {
     public static final long MILLI = 1_000_000;
 
-    /** How often a member asks every controller for a renewal, and repeats whatever is unanswered. */
-    public static final long RENEW = 250 * MILLI;
+    /** How often a member asks every controller for a renewal. */
+    public static final long RENEW = 500 * MILLI;
+
+    /** How often it asks while anything is unanswered. */
+    public static final long RETRY = 250 * MILLI;
 
     /** A lease runs this long from the send of a request that a majority granted. */
     public static final long LEASE = 2_500 * MILLI;

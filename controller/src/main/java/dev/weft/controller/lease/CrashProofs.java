@@ -26,7 +26,7 @@ final class CrashProofs {
     /** A killed process closes its sockets a moment before the process table shows it. */
     private static final List<Long> LOOK_AFTER_MILLIS = List.of(0L, 2L, 10L, 30L, 80L, 160L);
 
-    private static final int OVERDUE_TICKS = Ticks.ofMillis(400);
+    private static final int OVERDUE_TICKS = Ticks.ofMillis(650);
     private static final int LOOK_AGAIN_TICKS = Ticks.ofMillis(200);
     private static final int WITNESSES_ASKED = 2;
 
@@ -68,7 +68,7 @@ final class CrashProofs {
     void suspect(Registration member) {
         if (suspects.add(member.incarnation())) {
             LOOK_AFTER_MILLIS.forEach(millis -> loop.schedule(millis * Timing.MILLI, () -> look(member)));
-            loop.schedule(Timing.RENEW, () -> suspects.remove(member.incarnation()));
+            loop.schedule(Timing.RETRY, () -> suspects.remove(member.incarnation()));
         }
     }
 

@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  * ticks, which can only be too slow to blame; leases are timed by the clock, which does not stop for a pause.
  */
 final class Watch {
-    private static final int QUIET_TICKS = Ticks.ofMillis(1_000);
-    private static final int SILENT_TICKS = Ticks.ofMillis(2_750);
+    private static final int QUIET_TICKS = Ticks.ofMillis(1_250);
+
+    /** The time between two renewals, and a pause as long as a lease. */
+    private static final int SILENT_TICKS = Ticks.ofMillis(3_000);
+
     private static final int VERDICT_TICKS = Ticks.ofMillis(500);
-    private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(750);
+    private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(1_000);
 
     private final Loop loop;
     private final Map<Long, Heard> members = new LinkedHashMap<>();

@@ -81,7 +81,7 @@ public sealed interface PeerMessage extends Writable {
     /**
      * What one controller knows of the members, as of the epoch that it has applied.
      *
-     * @param quiet members that it has not heard for a second
+     * @param quiet members that it has not heard for over a second
      * @param silent members that it has not heard for long enough to evict them
      * @param leased evicted members whose last grant from it may not have run out
      */

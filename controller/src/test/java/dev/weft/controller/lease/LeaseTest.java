@@ -103,6 +103,14 @@ class LeaseTest {
     }
 
     @Test
+    void anIdleMemberRenewsTwiceASecond() {
+        world.run(1_000);
+        long before = a.host.framesSent;
+        world.run(10_000);
+        assertThat(a.host.framesSent - before).isBetween(19L * 3, 21L * 3);
+    }
+
+    @Test
     void aMemberThatCannotReachTheLeaderWorksThroughTheFollowers() {
         world.separate(a.host, cluster.leader());
         world.run(2_000);

@@ -102,6 +102,7 @@ final class World {
         final Address address;
         final ProcessId id;
         boolean dead;
+        long framesSent;
 
         private final long clockOrigin = random.nextLong();
         private final double clockRate = 0.96 + 0.08 * random.nextDouble();
@@ -235,6 +236,7 @@ final class World {
         @Override
         public void send(byte[] frame, int offset, int length) {
             byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
+            host.framesSent++;
             if (!closed) {
                 transmit(() -> other.receiver.received(new In(copy)));
             }

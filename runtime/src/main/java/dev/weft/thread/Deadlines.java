@@ -30,9 +30,6 @@ final class Deadlines {
     /** A head is first reported at most this long after it passed a member, which may have been silent since. */
     private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
-    /** The chain of a thread that is getting on is named more often than this. */
-    private static final long NAMED_NANOS = 2 * Heartbeats.PERIOD_NANOS;
-
     private static final int NO_SHARD = -1;
 
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
@@ -188,7 +185,8 @@ final class Deadlines {
     }
 
     private boolean keepWatching(long member, Peer peer, long now) {
-        if (now - peer.namedAt > NAMED_NANOS || site.isGone(member)) {
+        // By then each thread that named it has named another chain, or failed.
+        if (now - peer.namedAt > Limits.PATIENCE_NANOS || site.isGone(member)) {
             silent.remove(member);
             return false;
         }

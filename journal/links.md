@@ -15,11 +15,10 @@ up to 256 MB that do not delay small ones, and a cost of tens of nanoseconds a m
   round trip: about 160 MB/s at 1.6 ms, and 5 MB/s at 50 ms.
 - Each message carries its sender's epoch. One epoch for each frame would be smaller, but a receiver could then chase a
   view that keeps changing and deliver nothing.
-- One 50 ms timer serves all links that await something, and stops when none does. A tick counts for at most 100 ms of
-  silence, so a thawed process accuses nobody.
-- An unacknowledged message is probed after 250 ms, an unanswered call only after 750 ms. A spare connection is dialled 750 ms
-  after the first unanswered probe, and a dial repeats its SYN every 250 ms at first, so TCP's back-off adds little to a
-  partition.
+- One timer serves all links that await something, and stops when none does. A tick counts for at most two, so a thawed
+  process accuses nobody.
+- A spare connection is dialled 750 ms after the first unanswered probe, and a dial repeats its SYN every 250 ms at first,
+  so TCP's back-off adds little to a partition.
 
 ## Watching costs the same at any size
 
@@ -30,7 +29,8 @@ acknowledgement and probe was a packet of its own.
 | --- | --- |
 | every link probes after 250 ms without an acknowledgement, or 750 ms without an answer | `peak` on 400 nodes cost 155 to 200 packets a plan |
 | above 32 members, calls go unwatched and are probed after 1.5 s | 59 to 117 packets a plan. A node still probed about 250 peers a second, for 500 real messages, and small clusters tested other rules |
-| ask TCP whether the bytes arrived, and share 16 probes a second among the rest | kept, for every size |
+| ask TCP whether the bytes arrived, and share 16 probes a second among the rest | 8 of a plan's 53 writes were still probes and their answers, on 150 nodes at 600 plans a second |
+| the same with 4 a second, once no time limit rested on a probe | kept, for every size |
 
 The kernel has already paid for an acknowledgement, and `TCP_INFO` reads it without a packet or a wake-up at the peer. That
 proves the link, and the lease proves the process. The routine probes remain for what neither covers: a proxy between the

@@ -27,11 +27,6 @@ public interface Links {
     /** Writes the message now and sends it at the end of the batch. The target may be this member, or evicted. */
     void send(long to, Lane lane, Writable message);
 
-    /** The same as {@link #send}. */
-    default void sendUnwatched(long to, Lane lane, Writable message) {
-        send(to, lane, message);
-    }
-
     /** As {@link #send}, for a message that ends in a huge buffer. That is not copied, so it must never change again. */
     default void sendHuge(long to, Lane lane, Writable start, Out rest) {
         send(to, lane, out -> {
@@ -51,17 +46,9 @@ public interface Links {
     /**
      * Counts the answers that this member awaits from the peer. While that is above 0, or a message is unacknowledged,
      * silence is probed, and in the end complained of. A message that the peer's host does not take is probed for after
-     * 250 ms. Other probes are limited to 16 a second, so among many silent peers each waits long for its turn.
+     * 250 ms. Other probes are limited to 4 a second, so among many silent peers each waits long for its turn.
      */
     void expect(long peer, int change);
-
-    /** How long the peer has been silent while it was being probed; 0 if it is not. */
-    long silenceNanos(long peer);
-
-    /** The part of that silence in which the peer owed a word. A routine probe starts it at 0. */
-    default long overdueNanos(long peer) {
-        return 0;
-    }
 
     /** Takes one lane's messages. */
     interface Handler {

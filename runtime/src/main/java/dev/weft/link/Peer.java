@@ -36,7 +36,25 @@ final class Peer implements Inbox.Sink {
     /** This much is acknowledged at once, so that the sender's window stays open. Less waits for a frame or a probe. */
     private static final int PROMPT_ACK_BYTES = Wire.WINDOW_BYTES / 4;
 
-    private static final long NONE = -1;
+    /** A host that has been sent bytes should have acknowledged them after this many ticks, which is 250 ms or more. */
+    private static final int DELIVERY_TICKS = 3;
+
+    /**
+     * How the link is watched while it awaits something. Hearing from the peer starts again at HEARD.
+     *
+     * <pre>
+     * HEARD   -> SILENT    a tick finds that something is awaited
+     * SILENT  -> PROBING   the peer's host has not taken the bytes, or the link's turn has come
+     * SILENT <-> QUEUED    it has taken them; more bytes are sent
+     * QUEUED  -> PROBING   the link's turn has come
+     * </pre>
+     */
+    private enum Watch {
+        HEARD,
+        SILENT,
+        QUEUED,
+        PROBING
+    }
 
     final long id;
 
@@ -58,7 +76,6 @@ final class Peer implements Inbox.Sink {
     private final Membership membership;
     private final Outbox[] outboxes = new Outbox[LANES.length];
     private final Inbox[] inboxes = new Inbox[LANES.length];
-    private final Silence silence = new Silence();
 
     private @Nullable End current;
     private @Nullable End crossed;
@@ -69,21 +86,22 @@ final class Peer implements Inbox.Sink {
     private boolean mustProbe;
     private boolean mustAnswer;
 
-    /** The silence starts with the first tick after this was set. */
-    private boolean heard = true;
+    private Watch watch = Watch.HEARD;
+
+    /** Of the present state, if that is SILENT. */
+    private int silentTicks;
+
+    /** Of the present state, if that is PROBING. */
+    private Silence silence = new Silence();
 
     /** A bit for each lane that has bytes to be acknowledged, and for each that has received bytes not yet reported. */
     private int unacknowledgedLanes;
 
     private int unreportedLanes;
 
-    /** The age of the oldest bytes that are not known to have reached the peer's host, or {@link #NONE}. */
-    private long undeliveredNanos = NONE;
+    /** The peer has not been heard since the link asked for a turn. */
+    private boolean wantsTurn;
 
-    /** The link is silent and not ticked, since {@link #restingSinceNanos}. It waits for its turn to probe. */
-    private boolean resting;
-
-    private long restingSinceNanos;
     private boolean dropped;
 
     Peer(ReliableLinks links, Ticker ticker, Loop loop, Membership membership, long id, long memberAtEpoch) {
@@ -116,17 +134,7 @@ final class Peer implements Inbox.Sink {
 
     void expect(int change) {
         expected = Math.max(0, expected + change);
-        if (!resting || !isWaiting()) {
-            ticker.watch(this);
-        }
-    }
-
-    long silenceNanos() {
-        return heard || !isWaiting() ? 0 : silence.probedNanos();
-    }
-
-    long overdueNanos() {
-        return heard || !isWaiting() ? 0 : silence.overdueNanos();
+        ticker.watch(this);
     }
 
     /** Takes a connection whose HELLO named this peer. */
@@ -194,7 +202,10 @@ final class Peer implements Inbox.Sink {
                 }
                 outboxes[lane].sendFragment(frame, lane);
             }
-            undeliveredNanos = Math.max(0, undeliveredNanos);
+            if (watch == Watch.QUEUED) {
+                watch = Watch.SILENT;
+                silentTicks = 0;
+            }
         }
         if (frame.size() > 0) {
             connection.send(frame.array(), 0, frame.size());
@@ -206,46 +217,35 @@ final class Peer implements Inbox.Sink {
         if (dropped) {
             return false;
         }
-        boolean waiting = isWaiting();
-        if (heard || !waiting) {
-            silence.reset(waiting ? stepNanos : 0);
-            heard = !waiting;
-            resting = false;
-            undeliveredNanos = unacknowledgedLanes == 0 ? NONE : 0;
-            closeSpare();
-            if (!waiting) {
-                for (Outbox outbox : outboxes) {
-                    outbox.trim();
+        if (!isWaiting()) {
+            heard();
+            for (Outbox outbox : outboxes) {
+                outbox.trim();
+            }
+            return false;
+        }
+        switch (watch) {
+            case HEARD -> {
+                watch = Watch.SILENT;
+                silentTicks = 1;
+            }
+            case SILENT -> {
+                if (++silentTicks >= DELIVERY_TICKS) {
+                    checkDelivery();
                 }
             }
-            return waiting;
+            case QUEUED -> {}
+            case PROBING -> pursue(stepNanos);
         }
-        if (resting) {
-            endRest();
-        } else {
-            silence.advance(stepNanos);
-        }
-        if (silence.isProbing()) {
-            pursue();
-        } else {
-            considerProbe(stepNanos);
-        }
-        return !resting;
+        return watch != Watch.QUEUED;
     }
 
     /** Its turn for a routine probe has come. Returns whether it still needed one. */
     boolean takeTurn() {
-        if (dropped || heard || !isWaiting() || silence.isProbing()) {
-            return false;
-        }
-        if (resting) {
-            endRest();
-        }
-        boolean wanted = silence.wantsFirstProbe(unacknowledgedLanes != 0);
+        boolean wanted = !dropped && wantsTurn && isWaiting() && watch != Watch.PROBING;
         if (wanted) {
-            beginProbing(false);
+            beginProbing();
         }
-        ticker.watch(this);
         return wanted;
     }
 
@@ -286,39 +286,28 @@ final class Peer implements Inbox.Sink {
         return sendable;
     }
 
-    private void considerProbe(long stepNanos) {
-        if (undeliveredNanos != NONE) {
-            undeliveredNanos += stepNanos;
-        }
-        boolean unacknowledged = unacknowledgedLanes != 0;
-        if (!silence.wantsFirstProbe(unacknowledged)) {
-            return;
-        }
-        if (current == null || !current.proven) {
-            beginProbing(unacknowledged);
-            return;
-        }
-        if (undeliveredNanos >= Silence.UNACKNOWLEDGED_NANOS) {
-            undeliveredNanos = NONE;
-            if (!current.connection().isDelivered()) {
-                beginProbing(true);
-                return;
-            }
-        }
-        ticker.awaitTurn(this);
-        if (undeliveredNanos == NONE) {
-            resting = true;
-            restingSinceNanos = loop.nanoTime();
+    private void checkDelivery() {
+        if (current != null && current.proven && current.connection().isDelivered()) {
+            watch = Watch.QUEUED;
+            wantsTurn = true;
+            ticker.awaitTurn(this);
+        } else {
+            beginProbing();
         }
     }
 
-    private void endRest() {
-        resting = false;
-        silence.addUnprobed(loop.nanoTime() - restingSinceNanos);
+    private void heard() {
+        if (watch == Watch.QUEUED) {
+            ticker.watch(this);
+        }
+        watch = Watch.HEARD;
+        wantsTurn = false;
+        closeSpare();
     }
 
-    private void beginProbing(boolean undelivered) {
-        silence.beginProbing(undelivered);
+    private void beginProbing() {
+        watch = Watch.PROBING;
+        silence = new Silence();
         probe();
     }
 
@@ -327,7 +316,8 @@ final class Peer implements Inbox.Sink {
         links.flushLater(this);
     }
 
-    private void pursue() {
+    private void pursue(long stepNanos) {
+        silence.advance(stepNanos);
         if (isOnlyReached(current) || isOnlyReached(spare)) {
             silence.reached();
         }
@@ -340,7 +330,7 @@ final class Peer implements Inbox.Sink {
             spare = dial();
             silence.connectionChanged();
         }
-        if (silence.takeRepeatedProbe()) {
+        if (silence.takeProbe()) {
             probe();
         }
         if (silence.takeComplaint()) {
@@ -395,7 +385,7 @@ final class Peer implements Inbox.Sink {
                 unreportedLanes |= 1 << lane;
             }
         }
-        mustProbe |= silence.probedNanos() > 0;
+        mustProbe |= watch == Watch.PROBING;
         mustAnswer |= !end.dialled;
         links.flushLater(this);
     }
@@ -434,11 +424,7 @@ final class Peer implements Inbox.Sink {
         }
         // A link may be broken only towards the peer, which then still speaks but acknowledges nothing.
         if (isAnswer || hearsUs) {
-            heard = true;
-            if (resting) {
-                resting = false;
-                ticker.watch(this);
-            }
+            heard();
         }
     }
 
@@ -454,6 +440,9 @@ final class Peer implements Inbox.Sink {
             useSpare();
         } else {
             current = null;
+            if (watch == Watch.QUEUED) {
+                beginProbing();
+            }
             redial = loop.schedule(redialNanos, () -> {
                 redial = null;
                 // The peer may not know that bytes which this host took were lost with the connection.

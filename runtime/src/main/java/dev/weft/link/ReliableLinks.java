@@ -97,18 +97,6 @@ public final class ReliableLinks implements Links {
     }
 
     @Override
-    public long silenceNanos(long id) {
-        Peer peer = peers.get(id);
-        return peer == null ? 0 : peer.silenceNanos();
-    }
-
-    @Override
-    public long overdueNanos(long id) {
-        Peer peer = peers.get(id);
-        return peer == null ? 0 : peer.overdueNanos();
-    }
-
-    @Override
     public void connectAhead() {
         // Each member begins with the one that joined just before it, so that none is dialled by all at once.
         List<Peer> earlier = membership.view().members().stream()

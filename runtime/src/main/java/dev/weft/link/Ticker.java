@@ -10,10 +10,12 @@ import java.util.concurrent.TimeUnit;
  * probe it stops.
  */
 final class Ticker {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
 
-    /** A dozen silent peers are each probed without delay. More take turns. */
-    private static final int PROBES_PER_SECOND = 16;
+    /** A longer gap between ticks is a pause of this process. */
+    private static final long LONGEST_STEP_NANOS = 2 * TICK_NANOS;
+
+    private static final int PROBES_PER_SECOND = 4;
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = SECOND_NANOS / PROBES_PER_SECOND;
@@ -55,7 +57,7 @@ final class Ticker {
     }
 
     private void tick() {
-        long step = advance();
+        long step = Math.min(advance(), LONGEST_STEP_NANOS);
         for (int left = ticked.size(); left > 0; left--) {
             Peer peer = ticked.remove();
             if (peer.tick(step)) {

@@ -116,11 +116,6 @@ final class Stage implements AutoCloseable {
         public void expect(long peer, int change) {}
 
         @Override
-        public long silenceNanos(long peer) {
-            return 0;
-        }
-
-        @Override
         public long self() {
             return self;
         }

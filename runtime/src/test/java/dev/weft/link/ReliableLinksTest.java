@@ -116,7 +116,6 @@ class ReliableLinksTest {
         a.send(2, Lane.THREADS, 1);
         world.runMillis(2_750);
         assertThat(a.membership.complaints).isEmpty();
-        assertThat(a.links.silenceNanos(2)).isPositive();
         world.runMillis(600);
         assertThat(a.membership.complaints).containsOnly(2L);
     }
@@ -128,7 +127,6 @@ class ReliableLinksTest {
         a.send(2, Lane.THREADS, 1);
         world.runMillis(7_800);
         assertThat(a.membership.complaints).isEmpty();
-        assertThat(a.links.silenceNanos(2)).isGreaterThan(7_000_000_000L);
         world.runMillis(400);
         assertThat(a.membership.complaints).containsExactly(2L);
     }
@@ -160,11 +158,11 @@ class ReliableLinksTest {
     }
 
     @Test
-    void callsThatWaitOnAHundredPeersCostSixteenProbesASecond() {
+    void callsThatWaitOnAHundredPeersCostFourProbesASecond() {
         Side caller = callerOfAHundred();
         long before = world.packets;
         world.runMillis(10_000);
-        assertThat(world.packets - before).isBetween(2 * 150L, 2 * 161L);
+        assertThat(world.packets - before).isBetween(2 * 38L, 2 * 41L);
         assertThat(caller.membership.complaints).isEmpty();
     }
 
@@ -173,12 +171,7 @@ class ReliableLinksTest {
         Side caller = callerOfAHundred();
         world.cut = true;
         IntStream.rangeClosed(2, 101).forEach(peer -> caller.send(peer, Lane.THREADS, 1));
-        world.runMillis(400);
-        for (int peer = 2; peer <= 101; peer++) {
-            assertThat(caller.links.overdueNanos(peer)).isPositive();
-            assertThat(caller.links.silenceNanos(peer)).isLessThan(2_000_000_000L);
-        }
-        world.runMillis(3_000);
+        world.runMillis(3_400);
         assertThat(Set.copyOf(caller.membership.complaints)).hasSize(100);
     }
 
@@ -186,7 +179,7 @@ class ReliableLinksTest {
     void aPeerThatOnlyStopsReadingIsFoundInItsTurn() {
         Side caller = callerOfAHundred();
         world.deafPort = 50;
-        for (int i = 0; i < 110; i++) {
+        for (int i = 0; i < 300; i++) {
             caller.send(50, Lane.THREADS, 1);
             world.runMillis(100);
         }
@@ -202,17 +195,6 @@ class ReliableLinksTest {
     }
 
     @Test
-    void aRoutineProbeIsNotOverdue() {
-        connect();
-        world.delayMillis = 100;
-        a.links.expect(2, 1);
-        for (int i = 0; i < 1_000; i++) {
-            world.runMillis(10);
-            assertThat(a.links.overdueNanos(2)).isLessThanOrEqualTo(250_000_000);
-        }
-    }
-
-    @Test
     void aLinkThatIsDownForThreeSecondsIsNotComplainedOf() {
         connect();
         world.cut = true;
@@ -224,7 +206,7 @@ class ReliableLinksTest {
     }
 
     @Test
-    void aCallOverALinkThatIsBrokenOneWayMeetsSilenceThoughThePeerSpeaks() {
+    void aCallOverALinkThatIsBrokenOneWayIsComplainedOfThoughThePeerSpeaks() {
         connect();
         world.mutedPort = 1;
         a.links.expect(2, 1);
@@ -233,23 +215,21 @@ class ReliableLinksTest {
         b.send(1, Lane.THREADS, 1);
         world.runMillis(2_700);
         assertThat(a.received(2, Lane.THREADS)).hasSize(1);
-        assertThat(a.links.silenceNanos(2)).isGreaterThanOrEqualTo(4_000_000_000L);
-        world.runMillis(1_000);
         assertThat(a.membership.complaints).contains(2L);
     }
 
     @Test
-    void aPeerThatSpeaksButAcknowledgesNothingIsOverdue() {
+    void aPeerThatSpeaksButAcknowledgesNothingIsComplainedOf() {
         a.send(2, Lane.THREADS, 1);
         world.runMillis(500);
         world.mutedPort = 1;
         a.send(2, Lane.THREADS, 2);
-        for (int i = 0; i < 7; i++) {
+        for (int i = 0; i < 34; i++) {
             b.send(1, Lane.THREADS, i);
             world.runMillis(100);
         }
-        assertThat(a.received(2, Lane.THREADS)).hasSize(7);
-        assertThat(a.links.overdueNanos(2)).isGreaterThan(500_000_000L);
+        assertThat(a.received(2, Lane.THREADS)).hasSizeGreaterThanOrEqualTo(7);
+        assertThat(a.membership.complaints).contains(2L);
     }
 
     @Test

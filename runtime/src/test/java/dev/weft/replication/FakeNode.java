@@ -240,9 +240,4 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     public void expect(long peer, int change) {
         throw new UnsupportedOperationException();
     }
-
-    @Override
-    public long silenceNanos(long peer) {
-        throw new UnsupportedOperationException();
-    }
 }

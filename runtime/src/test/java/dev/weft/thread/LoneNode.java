@@ -106,7 +106,7 @@ final class LoneNode implements AutoCloseable {
             default -> true;
         });
         Links links = fake(Links.class, (name, arguments) -> switch (name) {
-            case "send", "sendUnwatched" -> send((Long) arguments[0], (Message) arguments[2]);
+            case "send" -> send((Long) arguments[0], (Message) arguments[2]);
             default -> 0L;
         });
         try (var _ = loop.lock()) {

@@ -72,14 +72,4 @@ public final class SlowLinks implements Links {
     public void expect(long peer, int change) {
         links.expect(peer, change);
     }
-
-    @Override
-    public long silenceNanos(long peer) {
-        return links.silenceNanos(peer);
-    }
-
-    @Override
-    public long overdueNanos(long peer) {
-        return links.overdueNanos(peer);
-    }
 }

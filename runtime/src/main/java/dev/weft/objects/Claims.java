@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.values.IdentityHashes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
@@ -60,6 +61,10 @@ final class Claims {
 
     @Nullable
     Claim get(Object part) {
+        return IdentityHashes.mayHaveOne(part) ? find(part) : null;
+    }
+
+    private @Nullable Claim find(Object part) {
         Table now = table;
         int hash = hash(part);
         int mask = now.hashes.length - 1;

@@ -173,6 +173,10 @@ public final class Hooks {
                                 .toArray());
     }
 
+    public static @Nullable Object elementOrNull(@Nullable Object array, int index) {
+        return array instanceof Object[] all && index >= 0 && index < all.length ? all[index] : null;
+    }
+
     // Calls
 
     /** The frame in which the calling thread may use this instance's fields, or null if it must {@link #call}. */
@@ -308,8 +312,8 @@ public final class Hooks {
     }
 
     public static void changed(@Nullable Object target) {
-        if (Parts.any && target != null && !PartType.isIgnored(target)) {
-            Parts.changed(target);
+        if (Parts.any && target != null && !PartType.isStillIgnored(target)) {
+            Parts.changing(target);
         }
     }
 

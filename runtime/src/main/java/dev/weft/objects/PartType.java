@@ -1,7 +1,9 @@
 package dev.weft.objects;
 
 import dev.weft.values.Fields;
+import dev.weft.values.IdentityHashes;
 import dev.weft.values.Reachable;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.Buffer;
@@ -23,8 +25,8 @@ final class PartType {
         }
     };
 
-    /** Classes whose objects need no look-up, each in the slot of its hash. It spares most stores the ClassValue. */
-    private static final @Nullable Class<?>[] IGNORED = new Class<?>[1 << 12];
+    /** Each class's, in the slot of its hash if that was free. It spares most changes the ClassValue. */
+    private static final @Nullable PartType[] CACHE = new PartType[1 << 12];
 
     /** Whether an object of it can be changed in itself, and not only through what it holds. */
     final boolean isChangeable;
@@ -35,8 +37,10 @@ final class PartType {
     /** For a view, an iterator or a wrapper of the JDK's: the objects that a change to it goes to. */
     final List<Function<Object, @Nullable Object>> backings;
 
+    private final boolean isView;
+
     /** Whether an object of it has ever been claimed. */
-    private volatile boolean claimed;
+    private boolean claimed;
 
     private final Class<?> type;
 
@@ -50,35 +54,52 @@ final class PartType {
                 .filter(PartType::isBacking)
                 .map(Reachable::getter)
                 .toList();
+        isView = !isReadOnly && !backings.isEmpty();
     }
 
     static PartType of(Object value) {
-        return TYPES.get(value.getClass());
+        Class<?> type = value.getClass();
+        PartType cached = CACHE[slot(type)];
+        return cached != null && cached.type == type ? cached : lookUp(type);
     }
 
-    /** A true answer is final for now; a false one needs {@link #mayBeClaimed}. */
+    private static PartType lookUp(Class<?> type) {
+        PartType found = TYPES.get(type);
+        if (CACHE[slot(type)] == null) {
+            CACHE[slot(type)] = found;
+        }
+        return found;
+    }
+
+    /** Whether the value is known to be neither a part nor a view of one. */
     static boolean isIgnored(Object value) {
         Class<?> type = value.getClass();
-        return IGNORED[slot(type)] == type;
+        PartType cached = CACHE[slot(type)];
+        return cached != null
+                && cached.type == type
+                && !cached.isView
+                && !(cached.claimed && IdentityHashes.mayHaveOne(value));
+    }
+
+    /** As {@link #isIgnored}, after a change. The fence keeps the look at the object from passing the change. */
+    static boolean isStillIgnored(Object value) {
+        Class<?> type = value.getClass();
+        PartType cached = CACHE[slot(type)];
+        boolean known = cached != null && cached.type == type && !cached.isView;
+        if (known && !cached.claimed) {
+            return true;
+        }
+        VarHandle.fullFence();
+        return known && !IdentityHashes.mayHaveOne(value);
     }
 
     boolean mayBeClaimed() {
-        if (!claimed && (isReadOnly || backings.isEmpty()) && IGNORED[slot(type)] == null) {
-            synchronized (this) {
-                IGNORED[slot(type)] = claimed ? null : type;
-            }
-        }
         return claimed;
     }
 
     /** Comes before an object of this class is claimed. */
     void claiming() {
-        if (!claimed) {
-            synchronized (this) {
-                IGNORED[slot(type)] = null;
-                claimed = true;
-            }
-        }
+        claimed = true;
     }
 
     /** Whether {@code get} or {@code next} changes the value. */
@@ -88,7 +109,7 @@ final class PartType {
     }
 
     private static int slot(Class<?> type) {
-        return System.identityHashCode(type) & (IGNORED.length - 1);
+        return System.identityHashCode(type) & (CACHE.length - 1);
     }
 
     private static List<Field> fields(Class<?> type) {

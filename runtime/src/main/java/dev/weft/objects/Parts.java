@@ -5,7 +5,6 @@ import dev.weft.objects.Claims.Claim;
 import dev.weft.thread.Frame;
 import dev.weft.values.Fields;
 import dev.weft.values.Reachable;
-import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -263,12 +262,6 @@ final class Parts {
             admitted |= backing != null && backing != target && changing(backing);
         }
         return admitted;
-    }
-
-    /** The second look. The fence keeps it from passing the change. */
-    static void changed(Object target) {
-        VarHandle.fullFence();
-        changing(target);
     }
 
     /** Comes before a read that changes some objects. */

@@ -96,6 +96,11 @@ public final class IdentityHashes {
         };
     }
 
+    /** False only if nobody has asked for the object's identity hash. The first request is a slow call into the JVM. */
+    public static boolean mayHaveOne(Object value) {
+        return (Memory.getLong(value, 0) & (HASH_BITS | LOCK_BITS)) != UNLOCKED;
+    }
+
     /** Gives the object this hash, unless it has one or is locked. */
     static boolean give(Object value, int hash) {
         return replace(value, hash, HASH_BITS | LOCK_BITS);

@@ -2,11 +2,14 @@ package dev.weft.weave;
 
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
@@ -21,6 +24,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +42,7 @@ final class ChangeSites {
     /** An operand of a call, -1 being the receiver, and its hook. */
     private record Operand(int index, String hook) {}
 
-    /** A store in a tight loop. {@code source} is the local that has its target throughout, or -1. */
+    /** A store in a tight loop. {@code source} is the instruction that gives its target, if that never varies, or -1. */
     private record InLoop(int last, int source) {}
 
     private final MethodWeaver site;
@@ -76,7 +80,7 @@ final class ChangeSites {
             if (store.source < 0) {
                 site.code.aconst_null();
             } else {
-                site.code.aload(store.source);
+                repeat(store.source);
                 site.hook(CHANGING);
             }
             site.code.astore(store.last);
@@ -185,9 +189,10 @@ final class ChangeSites {
         }
         site.code.dup();
         if (inLoop != null) {
-            site.code.aload(inLoop.last);
+            Label same = site.code.newLabel();
+            site.code.aload(inLoop.last).if_acmpeq(same).dup().aload(inLoop.last);
             site.hook("changingInLoop");
-            site.code.astore(inLoop.last);
+            site.code.astore(inLoop.last).labelBinding(same);
             if (above == 1) {
                 site.code.swap();
             } else if (above == 2) {
@@ -212,7 +217,9 @@ final class ChangeSites {
         List<InLoop> stores = new ArrayList<>();
         for (int i = head; i <= end; i++) {
             if (CHANGING.equals(hookOfStore(i)) && !site.isNamed(Names.CONSTRUCTOR)) {
-                InLoop store = new InLoop(site.newLocal(TypeKind.REFERENCE), fixedLocal(i, head, end));
+                int source = producer(i, 0);
+                InLoop store =
+                        new InLoop(site.newLocal(TypeKind.REFERENCE), isInvariant(source, head, end) ? source : -1);
                 site.code.aconst_null().astore(store.last);
                 inLoops.put(i, store);
                 stores.add(store);
@@ -234,15 +241,45 @@ final class ChangeSites {
                         loopExits.computeIfAbsent(exit, _ -> new ArrayList<>()).addAll(stores));
     }
 
-    private int fixedLocal(int store, int head, int end) {
-        int producer = producers.getOrDefault(site.operands.input(store, 0), -1);
-        return producer > head
-                        && site.listing.at(producer) instanceof LoadInstruction load
-                        && IntStream.rangeClosed(head, end)
-                                .noneMatch(i -> site.listing.at(i) instanceof StoreInstruction other
-                                        && other.slot() == load.slot())
-                ? load.slot()
-                : -1;
+    private int producer(int index, int operand) {
+        return producers.getOrDefault(site.operands.input(index, operand), -1);
+    }
+
+    /** Whether the instruction reads the same value in each round: a local, a field of this, or an element of such. */
+    private boolean isInvariant(int index, int head, int end) {
+        Stream<@Nullable CodeElement> loop = IntStream.rangeClosed(head, end).mapToObj(site.listing::at);
+        return index > head
+                && switch (site.listing.at(index)) {
+                    case LoadInstruction load ->
+                        loop.noneMatch(other -> (other instanceof StoreInstruction store && store.slot() == load.slot())
+                                || (other instanceof IncrementInstruction step && step.slot() == load.slot()));
+                    case FieldInstruction read ->
+                        field(read) instanceof FieldInfo field
+                                && !field.is(ClassFile.ACC_VOLATILE)
+                                && site.operands.input(index, 0).isThis
+                                && loop.noneMatch(other -> other instanceof FieldInstruction write
+                                        && write.opcode() == Opcode.PUTFIELD
+                                        && write.name().equals(read.name()));
+                    case ArrayLoadInstruction load ->
+                        load.typeKind() == TypeKind.REFERENCE
+                                && loop.noneMatch(other -> other instanceof ArrayStoreInstruction store
+                                        && store.typeKind() == load.typeKind())
+                                && isInvariant(producer(index, 0), head, end)
+                                && isInvariant(producer(index, 1), head, end);
+                    case null, default -> false;
+                };
+    }
+
+    /** Reads an invariant value ahead of its loop, which may run no round, so nothing may be thrown. */
+    private void repeat(int index) {
+        CodeElement read = site.listing.elements.get(index);
+        if (read instanceof ArrayLoadInstruction) {
+            repeat(producer(index, 0));
+            repeat(producer(index, 1));
+            site.hook("elementOrNull");
+        } else {
+            (read instanceof FieldInstruction ? site.code.aload(0) : site.code).with(read);
+        }
     }
 
     // Calls
@@ -306,7 +343,7 @@ final class ChangeSites {
     private boolean isFreshBuilder(int index) {
         int link = index;
         while (!isNew(link)) {
-            link = producers.getOrDefault(site.operands.input(link, 0), -1);
+            link = producer(link, 0);
             if (!(site.listing.at(link) instanceof InvokeInstruction call
                     && call.owner().name().equalsString("java/lang/StringBuilder")
                     && call.name().equalsString("append"))) {

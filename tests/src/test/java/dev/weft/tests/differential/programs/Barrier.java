@@ -153,6 +153,14 @@ public final class Barrier {
                 s.grid[i][i] = 0;
             }
         });
+        all.put("loop on one row", s -> {
+            double[][] grid = s.grid;
+            for (int row = 1; row < 4; row++) {
+                for (int i = row; i < 2; i++) {
+                    grid[row][i] = 0;
+                }
+            }
+        });
         all.put("arraycopy", s -> System.arraycopy(new int[] {8}, 0, s.ints, 1, 1));
         all.put("Arrays.sort", s -> Arrays.sort(s.words));
         all.put("Arrays.fill", s -> Arrays.fill(s.ints, 4));

@@ -7,6 +7,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backends;
 import dev.weft.thread.Application;
+import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.values.JdkLocks;
 import dev.weft.values.Values;
@@ -120,7 +121,7 @@ final class Bodies implements Application {
 
     @Override
     public byte[] failure(Throwable thrown) {
-        return messages.threw(thrown);
+        return messages.threw(ClassInits.refusalBehind(thrown));
     }
 
     @Override

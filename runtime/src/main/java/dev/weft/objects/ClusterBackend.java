@@ -5,6 +5,7 @@ import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backend;
+import dev.weft.thread.ClassInits;
 import dev.weft.thread.Threads;
 import java.util.List;
 import java.util.Objects;
@@ -38,16 +39,19 @@ final class ClusterBackend implements Backend {
 
     @Override
     public boolean exists(Class<?> type, String key) {
+        ClassInits.requireNone();
         return threads.exists(Ref.of(SharedType.of(type).prefix, key));
     }
 
     @Override
     public boolean delete(Class<?> type, String key) {
+        ClassInits.requireNone();
         return threads.delete(Ref.of(SharedType.of(type).prefix, key));
     }
 
     @Override
     public List<String> keys(Class<?> type) {
+        ClassInits.requireNone();
         return threads.refs(SharedType.of(type).storedName).stream()
                 .map(Ref::key)
                 .sorted()
@@ -56,6 +60,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
+        ClassInits.requireNone();
         Threads.Outcome outcome = threads.start(name, Objects.requireNonNull(task, "task"), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }

@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
+import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import java.lang.invoke.MethodHandle;
@@ -28,6 +29,7 @@ final class Dispatch {
     /** Runs a method or writes a field. Values are copied only if they come from outside the object. */
     @Nullable
     Object call(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
+        ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
             return operation.run(own, arguments);
@@ -43,6 +45,7 @@ final class Dispatch {
 
     @Nullable
     Object read(Identity target, Operation getter, long mask, Use use) throws Throwable {
+        ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own == null) {
             return Borrowed.guard(send(target, getter, Messages.NO_ARGUMENTS), getter, use);

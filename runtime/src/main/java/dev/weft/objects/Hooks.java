@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
+import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.Constants;
@@ -63,6 +64,14 @@ public final class Hooks {
     private Hooks() {}
 
     // Classes and identity
+
+    public static void initialiserBegins(String type) {
+        ClassInits.begin(type);
+    }
+
+    public static void initialiserEnds() {
+        ClassInits.end();
+    }
 
     public static void initialised(Class<?> shared, @Nullable String refusal) {
         Statics.check(shared, refusal);
@@ -428,6 +437,7 @@ public final class Hooks {
             locking();
             return lock;
         }
+        ClassInits.requireNone();
         Hold hold = new Hold(ObjectSpace.current().threads, identity.ref);
         hold.threads().enter(identity.ref);
         return hold;
@@ -582,9 +592,7 @@ public final class Hooks {
             } catch (RefusedError | VirtualMachineError other) {
                 throw other;
             } catch (Error death) {
-                if (StackWalker.getInstance()
-                        .walk(frames ->
-                                frames.noneMatch(frame -> frame.getMethodName().equals("<clinit>")))) {
+                if (!ClassInits.isRunning(Thread.currentThread())) {
                     throw death;
                 }
             }

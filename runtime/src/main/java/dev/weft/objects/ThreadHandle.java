@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.ClassInits;
 import dev.weft.thread.Threads;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -54,6 +55,7 @@ final class ThreadHandle<V> implements LogicalThread<V> {
 
     @SuppressWarnings({"unchecked", "NullAway"}) // a task may return null
     private V join(long nanos) throws InterruptedException, ExecutionException, TimeoutException {
+        ClassInits.requireNone();
         Threads.Outcome outcome = started;
         if (outcome == null) {
             outcome = space.threads.join(id, nanos);

@@ -68,7 +68,7 @@ public final class Census implements Witness {
             if (birth != null
                     && birth.ageMillis() >= query.minAgeMillis()
                     && birth.name().contains(query.name())
-                    && isPresent(strand)
+                    && isListed(strand)
                     && count[0]++ < query.limit()) {
                 oldest.add(birth);
             }
@@ -80,7 +80,7 @@ public final class Census implements Witness {
         Consumer<Strand> visit = strand -> {
             if ((query.state() == null || query.state() == state(strand))
                     && (query.object().isEmpty() || touches(strand, query.object()))
-                    && isPresent(strand)) {
+                    && isListed(strand)) {
                 answer.add(strand.id);
             }
         };
@@ -251,7 +251,12 @@ public final class Census implements Witness {
         return (strand.site.loop.nanoTime() - nanos) / Limits.MILLI;
     }
 
-    private static boolean isPresent(Strand strand) {
-        return strand.site.strands.get(strand.id) == strand;
+    /** An ordinary thread that rests outside all shared calls, as a pool's idle worker does, has nothing to show. */
+    private static boolean isListed(Strand strand) {
+        boolean idle = strand.life != null
+                && strand.life.ordinary
+                && !strand.isInside()
+                && state(strand) == ThreadState.PARKED;
+        return !idle && strand.site.strands.get(strand.id) == strand;
     }
 }

@@ -94,7 +94,10 @@ final class DeadWatch {
 
     /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
     private static void kick(Strand strand, Death death) {
-        if (strand.thread != null && !strand.isBlocked() && (strand.isStarted() || strand.isInside())) {
+        if (strand.thread != null
+                && !strand.isBlocked()
+                && (strand.isStarted() || strand.isInside())
+                && !ClassInits.isRunning(strand.thread)) {
             death.kicked = true;
             strand.raise();
         }

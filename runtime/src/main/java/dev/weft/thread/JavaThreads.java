@@ -25,7 +25,7 @@ public final class JavaThreads {
         ORDINARY.put(thread, strand);
     }
 
-    private static @Nullable Strand strandOf(Thread thread) {
+    static @Nullable Strand strandOf(Thread thread) {
         return VirtualThreads.gateOf(thread) instanceof Strand strand ? strand : ORDINARY.get(thread);
     }
 

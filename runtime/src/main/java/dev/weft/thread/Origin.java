@@ -34,9 +34,13 @@ final class Origin {
         this.admission = new Admission(joinedNanos);
     }
 
-    /** Makes the calling Java thread a logical thread. */
+    /** Makes the calling Java thread a logical thread. It may be one already: some pools wipe thread-locals between tasks. */
     Strand attach() {
         Thread thread = Thread.currentThread();
+        Strand known = JavaThreads.strandOf(thread);
+        if (known != null && known.site == site && known.death == null) {
+            return known;
+        }
         Strand strand = create(true, thread.getName());
         strand.thread = thread;
         ordinary.add(strand);

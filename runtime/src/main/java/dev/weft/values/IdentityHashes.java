@@ -98,7 +98,7 @@ public final class IdentityHashes {
 
     /** False only if nobody has asked for the object's identity hash. The first request is a slow call into the JVM. */
     public static boolean mayHaveOne(Object value) {
-        return (Memory.getLong(value, 0) & (HASH_BITS | LOCK_BITS)) != UNLOCKED;
+        return (header(value) & (HASH_BITS | LOCK_BITS)) != UNLOCKED;
     }
 
     /** Gives the object this hash, unless it has one or is locked. */

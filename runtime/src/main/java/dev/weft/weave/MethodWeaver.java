@@ -9,6 +9,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodElement;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -31,6 +32,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one method anew, handing each instruction to the part that knows it. */
 final class MethodWeaver {
@@ -110,6 +112,7 @@ final class MethodWeaver {
             }
         }
         code.iconst_0().istore(exposedSlot);
+        Label initialiser = beginInitialiser();
         Prologues.write(this);
         if (isNamed("$deserializeLambda$")) {
             owner.lambdas.unbridge(this);
@@ -152,6 +155,21 @@ final class MethodWeaver {
             aliases.after(i);
         }
         monitors.end();
+        if (initialiser != null) {
+            Label handler = code.newBoundLabel();
+            hook("initialiserEnds");
+            code.athrow().exceptionCatchAll(initialiser, handler, handler);
+        }
+    }
+
+    /** Returns where the initialiser's own code starts, or null in any other method. */
+    private @Nullable Label beginInitialiser() {
+        if (!isNamed(Names.INITIALISER)) {
+            return null;
+        }
+        code.loadConstant(Names.dotted(owner.info.name()));
+        hook("initialiserBegins");
+        return code.newBoundLabel();
     }
 
     private void weave(int index) {
@@ -170,8 +188,11 @@ final class MethodWeaver {
                 code.branch(branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
             }
             case ReturnInstruction _
-            when owner.shared && isNamed(Names.INITIALISER) -> {
-                checkClass(owner, code);
+            when isNamed(Names.INITIALISER) -> {
+                if (owner.shared) {
+                    checkClass(owner, code);
+                }
+                hook("initialiserEnds");
                 code.with(element);
             }
             case StackMapTableAttribute _ -> {}

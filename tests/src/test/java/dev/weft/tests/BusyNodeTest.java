@@ -5,8 +5,10 @@ import static dev.weft.tests.harness.Promises.INTERRUPT_LIMIT;
 import static dev.weft.tests.harness.Promises.joinAll;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
@@ -50,11 +52,14 @@ class BusyNodeTest {
     }
 
     @Test
-    void hundredsOfThreadsWaitForAStaticInitialiserThatCallsSharedObjects() throws Exception {
+    void aStaticInitialiserThatCallsSharedObjectsIsRefusedToEachOfHundredsOfThreads() throws Exception {
         String evictions = Faults.evictions();
         Box box = Box.fresh();
-        assertThat(joinAll(startMany(300, () -> box.call(() -> CallsWhileLoading.VALUE))))
-                .containsOnly(3L);
+        assertThat(joinAll(startMany(300, () -> catchThrowable(() -> box.call(() -> CallsWhileLoading.VALUE)))))
+                .allSatisfy(thrown -> assertThat(thrown)
+                        .isInstanceOf(RefusedError.class)
+                        .hasMessageStartingWith("The static initialiser of " + CallsWhileLoading.class.getName())
+                        .hasMessageEndingWith("first needed."));
         assertThat(Faults.evictions()).isEqualTo(evictions);
     }
 

@@ -93,6 +93,27 @@ class CrashTest {
         assertThat(again.call(() -> Weft.start(() -> 0).id())).doesNotStartWith(incarnation);
     }
 
+    static final class SlowToLoad {
+        static final long VALUE = load();
+
+        private static long load() {
+            try {
+                Thread.sleep(2_000);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+            return 7;
+        }
+    }
+
+    @Test
+    void aThreadThatDiesInAStaticInitialiserLeavesTheClassUsable() throws Exception {
+        Chain chain = Chain.start(() -> SlowToLoad.VALUE);
+        chain.killMiddle();
+        chain.assertFenced();
+        assertThat(chain.head.call(() -> SlowToLoad.VALUE)).isEqualTo(7);
+    }
+
     @Test
     void aDeadThreadThatSpinsIsStoppedBeforeItsLockIsFreed() throws Exception {
         Chain chain = Chain.start(() -> {

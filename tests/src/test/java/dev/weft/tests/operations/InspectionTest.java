@@ -110,6 +110,14 @@ class InspectionTest {
     }
 
     @Test
+    void tasksOfThePoolsLeaveNoThreadsBehind() throws Exception {
+        try (Scene scene = Scene.play(cluster, "pool", "pool")) {
+            assertThat(scene.client().awaitLine(Scenes.SURPLUS)).endsWith(Scenes.SURPLUS + "0 0");
+            Await.until(() -> threads("commonPool", null, ""), list -> list.matching() == 0);
+        }
+    }
+
+    @Test
     void anInterruptReachesTheHead() throws Exception {
         try (Scene scene = waitingChain("cancel")) {
             assertThat(json("interrupt", scene.thread()).get("outcome").asString())

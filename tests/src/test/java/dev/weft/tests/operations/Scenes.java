@@ -2,15 +2,20 @@ package dev.weft.tests.operations;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 
 /** A client that puts threads into the state that its first argument names, says so, and reports how they end. */
 public final class Scenes {
     static final String SET = "set: ";
+    static final String SURPLUS = "logical threads beyond one for each Java thread: ";
 
     private static final List<LogicalThread<?>> THREADS = new ArrayList<>();
 
@@ -64,6 +69,10 @@ public final class Scenes {
                     start(name, () -> churn(yards));
                 }
             }
+            case "pool" -> {
+                Box.Code<Integer> surplus = () -> useTheCommonPool(a);
+                System.out.println(SURPLUS + surplus.run() + " " + Box.fresh().call(surplus));
+            }
             case "log" -> start(name, () -> a.log("a line of the application's"));
             default -> throw new IllegalArgumentException(args[0]);
         }
@@ -81,6 +90,24 @@ public final class Scenes {
             }
             yards.getFirst().load();
         }
+    }
+
+    /** The pool wipes a worker's thread-locals whenever it runs out of tasks. */
+    private static int useTheCommonPool(Yard yard) throws InterruptedException {
+        Set<Thread> workers = ConcurrentHashMap.newKeySet();
+        Set<String> logical = ConcurrentHashMap.newKeySet();
+        for (int i = 0; i < 50; i++) {
+            CountDownLatch done = new CountDownLatch(1);
+            ForkJoinPool.commonPool().execute(() -> {
+                yard.loads();
+                workers.add(Thread.currentThread());
+                logical.add(Weft.currentThread().id());
+                done.countDown();
+            });
+            done.await();
+            Thread.sleep(2);
+        }
+        return logical.size() - workers.size();
     }
 
     private static void start(String name, Work work) {

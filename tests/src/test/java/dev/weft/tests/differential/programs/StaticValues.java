@@ -19,8 +19,10 @@ import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
 import dev.weft.Shared;
+import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.Box;
 import io.vavr.collection.Vector;
 import java.time.DayOfWeek;
 import java.util.Arrays;
@@ -33,7 +35,7 @@ import org.eclipse.collections.api.factory.Lists;
 import org.eclipse.collections.api.factory.Maps;
 import org.eclipse.collections.api.map.ImmutableMapIterable;
 
-/** Libraries' values in the statics of shared classes. */
+/** What statics may hold, and what their initialisers may do. */
 public final class StaticValues {
     private StaticValues() {}
 
@@ -103,6 +105,35 @@ public final class StaticValues {
 
     public static Object immutableValuesOfLibrariesAreConstants(Run run) {
         return run.get(Tariff.class, 0).quote() + run.get(Tariff.class, 3).quote();
+    }
+
+    static final class Handles {
+        static final Box HOME = Weft.get(Box.class, "static home");
+
+        private Handles() {}
+    }
+
+    public static Object aStaticMayNameASharedObject(Run run) throws Exception {
+        return run.box(0).call(() -> Handles.HOME.count()) + " " + Handles.HOME.count();
+    }
+
+    static final class Locking {
+        static {
+            synchronized (Handles.HOME) {
+                Handles.HOME.notifyAll();
+            }
+        }
+
+        private Locking() {}
+
+        static String use() {
+            return "used";
+        }
+    }
+
+    @Differs({"RefusedError", "static initialiser", "StaticValues$Locking", "first needed"})
+    public static Object aStaticInitialiserLocksASharedObject(Run run) throws Exception {
+        return run.box(1).call(() -> Locking.use());
     }
 
     @Shared

@@ -21,6 +21,14 @@ public final class ThreadSubstitutes {
         return status != null && status.interrupted() && !overrides(thread, "isInterrupted");
     }
 
+    public static void interrupt(Thread thread) {
+        if (overrides(thread, "interrupt")) {
+            thread.interrupt();
+        } else {
+            JavaThreads.interrupt(thread);
+        }
+    }
+
     private static boolean overrides(Thread thread, String method) {
         try {
             return thread.getClass().getClassLoader() != null

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class HeadRequests {
     /** A thread whose head does not answer in this time is taken to be running. */
-    private static final long ANSWER_NANOS = 1_000 * Limits.MILLI;
+    static final long ANSWER_NANOS = 1_000 * Limits.MILLI;
 
     /** What a member keeps for a head that is away. */
     private static final class Kept {

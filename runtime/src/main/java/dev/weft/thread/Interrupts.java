@@ -119,11 +119,12 @@ final class Interrupts {
 
     /**
      * Sends an interrupt after the head, for a strand whose Java thread has got it. The strand has its copy at once:
-     * {@code Thread.interrupt()} has returned, so the head must not come back and go on without it.
+     * {@code Thread.interrupt()} may have returned, so the head must not come back and go on without it.
      */
-    void follow(Strand strand) {
-        var _ = send(strand.id, Deps.NONE); // nobody waits for it
+    CompletableFuture<Void> follow(Strand strand) {
+        CompletableFuture<Void> done = send(strand.id, Deps.NONE);
         chase(strand, new Interrupt(strand.id, self, lastNumber, Deps.NONE, Leg.TO_CHAIN));
+        return done;
     }
 
     private void search(Sent sent) {

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
 import dev.weft.thread.Message.ToHead;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,31 @@ public final class JavaThreads {
             status = strand.site.interrupts.requests.ask(strand);
         }
         return status.join();
+    }
+
+    /**
+     * Returns once the head has the status, so that whatever the caller does next comes after the interrupt. Like the
+     * JDK's method it never fails, and so it waits only briefly for a head that is out of reach.
+     */
+    public static void interrupt(Thread thread) {
+        Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
+        if (strand == null) {
+            thread.interrupt();
+            return;
+        }
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        try (var _ = strand.site.loop.lock()) {
+            if (strand.head || strand.outcall == null || strand.thread != thread || strand.death != null) {
+                thread.interrupt();
+                return;
+            }
+            Loop.Timer limit = strand.site.loop.schedule(HeadRequests.ANSWER_NANOS, () -> over.complete(null));
+            var _ = strand.site.interrupts.follow(strand).whenComplete((_, _) -> {
+                limit.cancel();
+                over.complete(null);
+            });
+        }
+        over.join();
     }
 
     public static void unpark(Thread thread) {

@@ -282,7 +282,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
             if (head || death != null) {
                 interrupted = true;
             } else {
-                site.interrupts.follow(this);
+                var _ = site.interrupts.follow(this); // nobody waits for it
             }
         }
     }

@@ -129,7 +129,27 @@ public final class Interrupts {
         }
     }
 
-    /** {@code Thread.interrupt()} returns before the head has the status, which is a listed difference. */
+    /** The interrupt has several hops to go, and the release only one. */
+    public static Object whatFollowsAnInterruptFindsItRaised(Run run) throws Exception {
+        Box held = run.box(0);
+        Box arrivals = run.box(5);
+        List<Box> chain = List.of(run.box(1), run.box(2), run.box(4));
+        int missed = 0;
+        for (int i = 1; i <= 30; i++) {
+            var found = new java.util.concurrent.FutureTask<>(() -> Box.through(chain, () -> {
+                arrivals.add(1);
+                return held.locked(Thread::interrupted);
+            }));
+            synchronized (held) {
+                Thread thread = Thread.ofPlatform().start(found);
+                arrivals.awaitCount(i);
+                thread.interrupt();
+            }
+            missed += found.get() ? 0 : 1;
+        }
+        return missed;
+    }
+
     /** The pool clears the status between tasks, so an interrupt must not come home after its call. */
     public static Object cancellingAFutureSparesTheNextTask(Run run) throws Exception {
         List<Box> chain = chain(run);

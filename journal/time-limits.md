@@ -116,38 +116,6 @@ head had come back to the origin in a callback, and was woken 19 µs before the 
 call lost its deadline and had no error after 5 s. The check now also asks that the call itself has its reply, and with
 that all 100,000 seeds passed.
 
-## An interrupter that has seen an unsaved write
-
-It waits for that write's fate before it sends, for up to 4 s if the write's node is failing. Three ways round were
-weighed, and none was built.
-
-| option | why not |
-| --- | --- |
-| Send at once | The interrupt shows the outside that the interrupter went on past a release that may yet be lost. If it is lost the interrupter fails, and an interrupt cannot be taken back |
-| Send the dependencies with it, for the head to take on | The head then waits for the same write before anything outside can see the interrupt. If the write is lost, an untouched thread fails too |
-| Ask the backups, not the failing primary | It helps only if the record has reached both. Otherwise its fate is open until the failover, which must wait out a lease |
-
-The wait belongs to the release: with the lock held until the save, the thread would have stood there for as long before
-it called `interrupt`. A client never waits in this way, since it sees only saved writes.
-
-Three 30-minute runs, at e549349, 625df70 and 5fad51f, each had one such late interrupt in about 480,000, of 277, 848 and
-1,361 ms. All were sent from inside an object while another node was failing, and left just after that node's eviction or
-barrier. The object has no state, but took on the dependencies of every thread that passed through it. The record does not
-show dependencies; `InheritedWritesTest` shows the wait.
-
-| option | result |
-| --- | --- |
-| An object that cannot change takes on nothing from a thread that only runs in it | kept. It has no way to pass anything on but its monitor |
-| Any frame that writes nothing gives nothing | not built. Other frames see a write without the monitor at once, so the object must have the writer's dependencies beforehand |
-
-The simulation's plans pass through such objects and interrupt from them. That tests the rule's safety, but not the wait: with
-the rule turned off, 6,000 seeds had no late interrupt. The only late one came with the rule on, from an interrupter that had
-itself just made its object while one of two copies was paused. That write is its own, so plans make the object first.
-
-With this rule and the changes for [cold clients](cold-start.md#a-cold-client), the 30-minute run at 5494a6d had no late
-interrupt in 479,653, and the slowest took 137 ms. About 1,300 plans a second returned. The run at 5fad51f was put at 1,550, but
-its output is gone and may have counted failed plans too, so whether the rate fell is not known.
-
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

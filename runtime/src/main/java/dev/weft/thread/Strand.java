@@ -439,6 +439,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
 
         loading = baggage.loading();
         site.heartbeats.arrived(this, baggage.progressMillis());
+        if (baggage.permit()) {
+            JavaThreads.givePermit(Objects.requireNonNull(thread));
+        }
         if (baggage.interrupted()) {
             raise();
         }

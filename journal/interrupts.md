@@ -1,0 +1,55 @@
+# Finding the head
+
+## The problem
+
+An interrupt used to go to the origin and follow the calls. That is up to ten hops, and stalls behind any paused member, so an
+interrupt with no answer after 40 ms went to every member. At 400 nodes under load about half did. A client's machine then
+sent 19,000 to 24,000 packets a second at 2,000 plans a second, and at 7,700 offered, 790 interrupts were late with no fault.
+At 4,000 nodes a sender could have broadcast 225 a second, against the 770 cancels of one region.
+
+## Options
+
+A message costs about 0.25 ms of machine CPU there, and a plan has 18 ms for its 25. These were weighed, not all built.
+
+| option | extra messages a plan | verdict |
+| --- | --- | --- |
+| Report every hop | about 16 | far too dear |
+| Report to the origin only | 1 | the origin may be the paused one |
+| Report to the origin and a hashed node | 2 | the first report buys nothing: heartbeats tell the origin within a second anyway |
+| Report to one hashed node | 1 | one fault can take both it and a caller, if they share a machine: 8% of chains on 100 machines |
+| The same, and in that case to a second node | about 1.1 | **chosen** |
+| Report only when a caller falls silent | 0 | noticing silence within 200 ms takes more probes than the reports it saves |
+| Widen the search until it finds the head | 0 | it is the broadcast again, for each interrupt of a paused head |
+
+A head reports after 60 ms. That leaves time for the report, the copy and one search within 200 ms, and a plan that does not
+park is usually over by then. No clock spans two members, so a hop counts as 3 ms. A head that loops at one member would report
+every 20 hops, so the member with the newest report counts as a known place. A caller reports 6 ms sooner than its callee would:
+a loop has an even number of hops, so otherwise the short-lived callee could be the one that reports every time.
+
+Reports are retracted rather than left to expire. Expiry needs either refreshes, which cost messages while nothing happens, or
+tracker memory for every plan of the last half minute. A retraction rides with the next report to the same tracker.
+
+## What is given up
+
+With over 16 nodes, a thread that loses a caller and its tracker at once gets its interrupt late. The first version of the
+scenario `callers_out_of_reach` showed it in 1 seed of 20: it cuts off 5 machines of 25, and a bystander's plan had its tracker on one
+and its callers on others. Since then the origin also uses the place in its last heartbeat, which covers that case for a head
+that has stayed for a second, unless the origin is lost too. No design without a broadcast can cover every set of lost nodes.
+
+## What the mutants showed
+
+Taking out the copy that follows the calls went unnoticed in 5,000 seeds of that scenario: reports and the copies kept for the
+head's return make up for it. It stays, since it alone needs no tracker, and is faster for a head under 60 ms old.
+
+## The interrupter's unsaved writes
+
+An interrupter used to wait for the fate of all that it had seen, for up to 4 s. Three half-hour checks each had one such late
+interrupt in about 480,000, of 277, 848 and 1,361 ms. All came from inside a stateless object, which took on the dependencies
+of whoever passed through. Sparing objects that cannot change cured those runs, but not the kind.
+
+| option | verdict |
+| --- | --- |
+| Send at once, with nothing | the target's writes could survive without the release that caused them |
+| Ask the backups, not the failing primary | it helps only if the record has reached both |
+| Add the dependencies to the target's own as it is raised | `wait` would not throw until they are saved, in any object that has ever logged |
+| Keep them apart until the target saves, moves or ends | **chosen**. The price is that a cancel can be seen although its cause is then lost, and that the target fails with it |

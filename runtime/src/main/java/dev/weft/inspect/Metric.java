@@ -12,7 +12,9 @@ public enum Metric {
     OBJECTS_IN_HEAP("objects_in_heap", "Shared objects that are loaded now."),
     LEASED("leased", "1 while the member's lease runs, and it may run application code."),
     HEAP_USED("heap_used_bytes", "The JVM's heap in use, garbage included."),
-    HEAP_LIMIT("heap_limit_bytes", "The most that the heap may grow to.");
+    HEAP_LIMIT("heap_limit_bytes", "The most that the heap may grow to."),
+    UNRELEASED_SAVES(
+            "unreleased_saves_total", "Times that a call without the monitor saved a holder's unreleased writes.");
 
     private final String key;
     private final String help;

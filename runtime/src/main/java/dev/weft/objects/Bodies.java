@@ -3,7 +3,9 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
+import dev.weft.inspect.Metric;
 import dev.weft.model.Ref;
+import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backends;
 import dev.weft.thread.Application;
@@ -11,18 +13,22 @@ import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.values.JdkLocks;
 import dev.weft.values.Values;
-import dev.weft.values.Writes;
 import dev.weft.wire.In;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The owner's side: makes, loads and saves bodies, and runs requests on them. */
 final class Bodies implements Application {
     private static final ScopedValue<Birth> BIRTH = ScopedValue.newInstance();
 
-    /** Whether a call has ever run beside unreleased writes. Its own thread sets it, before it asks. */
-    static boolean anyNotes;
+    private static final Logger LOG = LoggerFactory.getLogger(Bodies.class);
+
+    /** The fields that {@link #savedWithHolder} has warned of, with their classes. */
+    private final Set<String> warned = ConcurrentHashMap.newKeySet();
 
     private final ObjectSpace space;
     private final Catalog catalog;
@@ -93,7 +99,7 @@ final class Bodies implements Application {
                 return Messages.noSuchOperation();
             }
             Object result = operation.run(frame, messages.arguments(in));
-            return messages.returned(result, operation.resultName);
+            return reply(frame, result, operation);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
@@ -101,11 +107,20 @@ final class Bodies implements Application {
         }
     }
 
+    private byte[] reply(Frame frame, @Nullable Object result, Operation operation) {
+        try {
+            return messages.returned(result, operation.resultName);
+        } catch (RuntimeException | Error e) {
+            frame.refuseResult();
+            throw e;
+        }
+    }
+
     private byte[] failureIn(Frame frame, Throwable thrown) {
         if (thrown instanceof ThreadFailedError failed && frame.isDead()) {
             throw failed; // a dead thread sends no reply, and thousands die at once
         }
-        return failure(thrown);
+        return messages.threw(thrown, frame::refuseResult);
     }
 
     @Override
@@ -134,55 +149,38 @@ final class Bodies implements Application {
     }
 
     @Override
-    public byte[] saveFields(Object body, byte[] base, long fields) {
-        Parts.saving(Identity.require(body));
-        return values.saveFields(body, base, fields);
+    public StateDiff compare(Object body, byte[] state) {
+        Identity identity = Identity.require(body);
+        return values.compare(body, state, () -> Parts.saving(identity));
     }
 
     @Override
-    public Object note(Object body, byte[] base) {
-        anyNotes = true;
-        return values.note(body, base);
-    }
-
-    /** Null unless the calling thread runs beside unreleased writes, and the target is in that state. */
-    static @Nullable Writes writesTo(@Nullable Object target) {
-        Frame frame = ObjectSpace.frame();
-        Object note = frame == null ? null : frame.note();
-        return note == null || target == null
-                ? null
-                : ObjectSpace.current().bodies.values.writesTo(note, target);
+    public boolean wasPart(Object body, byte[] state, Object object) {
+        return catalog.wasPart(body, state, object);
     }
 
     @Override
-    public long changedSince(Object body, Object note, long fields) {
-        return values.changedSince(body, note, fields);
+    public boolean isPart(Object body, Object object) {
+        return Parts.partsNow(Identity.require(body)).contains(object);
     }
 
     @Override
-    public byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
-        Parts.saving(Identity.require(body));
-        return values.merge(body, base, note, assigned, whole);
+    public boolean isPlain(@Nullable Object value) {
+        return value == null || Immutables.isAtom(value);
     }
 
     @Override
-    public boolean leadToChange(Object body, byte[] state, Set<Object> aliases) {
-        return values.leadToChange(body, state, aliases);
-    }
-
-    @Override
-    public String fieldNames(Object body, long fields) {
-        return values.fieldNames(body, fields);
-    }
-
-    @Override
-    public long concurrentFields(Object body) {
-        return values.concurrentFields(body);
-    }
-
-    @Override
-    public long fieldsWithConcurrentParts(Object body) {
-        return values.fieldsWithConcurrentParts(body);
+    public void savedWithHolder(Object body, long fields) {
+        String names = values.fieldNames(body, fields);
+        if (warned.add(names)) {
+            LOG.warn(
+                    "A call without the monitor changed {}, and so had the monitor's holder. {} was saved whole, so that"
+                            + " holder's work so far stays even if it fails. If a hold must be all or nothing, change such"
+                            + " fields only under the monitor. This is logged once; {} counts it.",
+                    names,
+                    Identity.require(body).ref,
+                    Metric.UNRELEASED_SAVES.key());
+        }
     }
 
     @Override
@@ -190,16 +188,6 @@ final class Bodies implements Application {
         long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));
         return replaced;
-    }
-
-    @Override
-    public long differing(Object body, byte[] state, long fields) {
-        return values.differing(body, state, fields);
-    }
-
-    @Override
-    public long sharing(Object body, byte[] state, long fields) {
-        return Identity.require(body).type.hasParts ? values.sharing(body, state, fields) : fields;
     }
 
     @Override

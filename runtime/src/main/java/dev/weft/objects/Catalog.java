@@ -5,14 +5,17 @@ import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.values.FormerNames;
+import dev.weft.values.Reachable;
 import dev.weft.values.Roster;
 import dev.weft.values.Values;
 import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +91,7 @@ final class Catalog implements Values.References {
         if (identity != null) {
             identity.enrolled = state;
             identity.roster = roster;
+            identity.listed = null;
         }
     }
 
@@ -95,6 +99,26 @@ final class Catalog implements Values.References {
     public @Nullable Roster roster(Object body, byte[] state) {
         Identity identity = Identity.require(body);
         return Arrays.equals(identity.enrolled, state) ? identity.roster : null;
+    }
+
+    /** Whether the object was in the body when it was last written as that state, or read from it. */
+    boolean wasPart(Object body, byte[] state, Object object) {
+        Identity identity = Identity.require(body);
+        Identity.Listed listed = identity.listed;
+        if (listed == null || listed.roster() != identity.roster) {
+            Roster roster = roster(body, state);
+            if (roster == null) {
+                return false;
+            }
+            // With what lies inside the JDK's collections, which is what an iterator changes.
+            Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+            Reachable.walk(
+                    roster.objects().stream().skip(1).toArray(),
+                    value -> !Immutables.isAtom(value) && objects.add(value));
+            listed = new Identity.Listed(roster, objects);
+            identity.listed = listed;
+        }
+        return listed.objects().contains(object);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
+import dev.weft.thread.Barrier;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
@@ -10,7 +11,6 @@ import dev.weft.values.Constants;
 import dev.weft.values.IdentityHashes;
 import dev.weft.values.Markers;
 import dev.weft.values.Reachable;
-import dev.weft.values.Writes;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.SerializedLambda;
 import java.lang.invoke.VarHandle;
@@ -20,13 +20,16 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.DelayQueue;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,17 +48,13 @@ public final class Hooks {
     // Linked here, since compiled code that reaches an unlinked lambda is thrown away, in every thread parked in it.
     private static final Consumer<Threads> POLL = Threads::poll;
     private static final Consumer<Threads> POLL_IN_HANDLER = Threads::pollInHandler;
-    private static final Consumer<Threads> PAUSING = Threads::pausing;
-    private static final Consumer<Threads> PAUSED = Threads::paused;
 
     static {
         PLAIN.written = -1;
         PLAIN.reached = -1;
-        PLAIN.viaTransient = -1;
         PLAIN.filled = -1;
         PLAIN.glanced = -1;
-        PLAIN.handled = -1;
-        PLAIN.unguarded = -1;
+        PLAIN.read = -1;
     }
 
     /** What the JVM locks in place of a shared object. */
@@ -225,9 +224,7 @@ public final class Hooks {
 
     /** A transient field's mask has all the bits. */
     public static void reached(Frame frame, long mask) {
-        if (mask == -1 && frame.viaTransient == 0) {
-            frame.viaTransient = mask;
-        } else if (mask != -1 && (frame.reached & mask) != mask) {
+        if ((frame.reached & mask) != mask) {
             frame.reached |= mask;
         }
     }
@@ -244,22 +241,27 @@ public final class Hooks {
         }
     }
 
-    /** Before code that may change a part of these fields. */
-    public static void handling(Frame frame, long mask) {
-        if ((frame.handled & mask) != mask) {
-            frame.handle(mask);
+    public static void looked(Frame frame, long mask) {
+        if ((frame.read & mask) != mask) {
+            frame.read |= mask;
         }
     }
 
-    /** The code has picked up a value that may lead into these fields. */
-    public static void pickedUp(@Nullable Object value, Frame frame, long mask) {
-        frame.pickUp(value, mask);
+    /** Whether any thread must report its changes. */
+    public static boolean isArmed() {
+        return Barrier.armed != 0;
     }
 
-    /** The frame in which an inner object's method runs. */
-    public static Frame frameOf(@Nullable Object outer) {
-        Frame frame = frameIn(Identity.of(outer));
-        return frame == null ? PLAIN : frame;
+    /** Before the field is given the value, if {@link #isArmed}. */
+    public static void assigning(@Nullable Object value, Frame frame, long mask) {
+        if (Barrier.isArmed()) {
+            frame.assigning(mask, value);
+        }
+    }
+
+    /** As {@link #frameIn}, for any object. */
+    public static @Nullable Frame frameOf(@Nullable Object target) {
+        return frameIn(Identity.of(target));
     }
 
     /** The method only looks things up in the field's value. */
@@ -284,22 +286,12 @@ public final class Hooks {
                 || (type == TreeSet.class && ((TreeSet<?>) value).comparator() == null);
     }
 
-    /** Such code may be in any class, which does not tell what it picks up. */
-    public static boolean readsHere(@Nullable Object target, long mask) {
-        Frame frame = frameIn(Identity.of(target));
+    /** Whether the calling thread may read the target's field directly. If so, marks what that reaches and reads. */
+    public static boolean readsHere(@Nullable Object target, long reaches, long field) {
+        Frame frame = frameOf(target);
         if (frame != null) {
-            reached(frame, mask);
-            if ((frame.unguarded & mask) != mask) {
-                frame.unguarded |= mask;
-            }
-        }
-        return frame != null;
-    }
-
-    public static boolean writesHere(@Nullable Object target, long mask) {
-        Frame frame = frameIn(Identity.of(target));
-        if (frame != null) {
-            written(frame, mask);
+            reached(frame, reaches);
+            looked(frame, field);
         }
         return frame != null;
     }
@@ -313,22 +305,35 @@ public final class Hooks {
         call(target, key, new @Nullable Object[] {value});
     }
 
-    // The write barrier; see Parts
+    // The write barrier; see Parts and ChangeReports
 
-    /** Before the target may change. Gives what to pass to {@link #changed}. */
+    /** Before a store into the target. Gives what to pass to {@link #changed}. */
     public static @Nullable Object changing(@Nullable Object target) {
-        return Parts.any && target != null && !PartType.isIgnored(target) && Parts.changing(target) ? null : target;
+        boolean admitted = Parts.any && target != null && !PartType.isIgnored(target) && Parts.changing(target);
+        if (Barrier.armed != 0) {
+            ChangeReports.changing(target);
+        }
+        return admitted ? null : target;
+    }
+
+    /** Before a call that may change the target. The thread may stop inside, so it always looks again. */
+    public static @Nullable Object changingByCall(@Nullable Object target) {
+        changing(target);
+        return target;
     }
 
     public static void changed(@Nullable Object target) {
         if (Parts.any && target != null && !PartType.isStillIgnored(target)) {
             Parts.changing(target);
         }
+        if (Barrier.armed != 0) {
+            ChangeReports.changing(target);
+        }
     }
 
     /** Takes and gives the last target of this store, which is passed to {@link #changed} when the loop ends. */
     public static @Nullable Object changingInLoop(@Nullable Object target, @Nullable Object last) {
-        if (Parts.any && target != last) {
+        if ((Parts.any || Barrier.armed != 0) && target != last) {
             changed(last);
             changing(target);
         }
@@ -336,9 +341,8 @@ public final class Hooks {
     }
 
     public static @Nullable Object changingTransient(@Nullable Object target) {
-        return Parts.any
-                        && target != null
-                        && !PartType.isIgnored(target)
+        return target != null
+                        && ((Parts.any && !PartType.isIgnored(target)) || Barrier.isArmed())
                         && Reachable.savesTransients(target.getClass())
                 ? changing(target)
                 : null;
@@ -346,7 +350,7 @@ public final class Hooks {
 
     /** Before a method is run on the target by reflection. A woven method has barriers of its own. */
     public static @Nullable Object invoking(@Nullable Object target) {
-        return Parts.any && target != null && target.getClass().getClassLoader() == null ? changing(target) : null;
+        return target != null && target.getClass().getClassLoader() == null ? changingByCall(target) : null;
     }
 
     /** Before a map's {@code get} or an iterator's {@code next}. */
@@ -354,52 +358,42 @@ public final class Hooks {
         if (Parts.anyChangedByReads && target != null) {
             Parts.reading(target);
         }
-    }
-
-    // Writes that may repeat a holder's
-
-    public static void writingField(@Nullable Object target, String name) {
-        Writes writes = writesTo(target);
-        if (writes != null) {
-            writes.field(name);
+        if (Barrier.armed != 0) {
+            ChangeReports.reading(target);
         }
     }
 
-    public static void writingAt(@Nullable Object target, int index) {
-        writingRange(target, index, index + 1);
+    // Updates inside the JDK. Each of the first three gives what to pass to the last.
+
+    /** Before an update that may leave the container torn while it calls back. */
+    public static @Nullable Frame updating(@Nullable Object container) {
+        return beginUpdate(container, true);
     }
 
-    public static void writingRange(@Nullable Object target, int from, int to) {
-        Writes writes = writesTo(target);
-        if (writes != null) {
-            writes.range(from, to);
+    public static @Nullable Frame updatingHeap(@Nullable Object queue) {
+        return queue instanceof PriorityQueue || queue instanceof PriorityBlockingQueue || queue instanceof DelayQueue
+                ? beginUpdate(queue, true)
+                : null;
+    }
+
+    /** These maps hold a lock while they call back. */
+    @SuppressWarnings("JdkObsolete")
+    public static @Nullable Frame updatingEntry(@Nullable Object map) {
+        return map instanceof ConcurrentHashMap || map instanceof Hashtable ? beginUpdate(map, false) : null;
+    }
+
+    private static @Nullable Frame beginUpdate(@Nullable Object container, boolean tears) {
+        Frame frame = container == null ? null : ObjectSpace.frame();
+        if (frame != null && container != null) {
+            frame.beginUpdate(container, tears);
         }
+        return frame;
     }
 
-    public static void writingKey(@Nullable Object target, @Nullable Object key) {
-        Writes writes = writesTo(target);
-        if (writes != null) {
-            writes.key(key);
+    public static void updated(@Nullable Frame frame, boolean completed) {
+        if (frame != null) {
+            frame.endUpdate(completed);
         }
-    }
-
-    /** The keys are those of a map, or the elements of a collection. */
-    public static void writingKeys(@Nullable Object target, @Nullable Object keys) {
-        Writes writes = writesTo(target);
-        if (writes != null && (keys instanceof Map<?, ?> map ? map.keySet() : keys) instanceof Collection<?> all) {
-            all.forEach(writes::key);
-        }
-    }
-
-    public static void writingAll(@Nullable Object target) {
-        Writes writes = writesTo(target);
-        if (writes != null) {
-            writes.everywhere();
-        }
-    }
-
-    private static @Nullable Writes writesTo(@Nullable Object target) {
-        return Bodies.anyNotes ? Bodies.writesTo(target) : null;
     }
 
     // Escapes
@@ -450,9 +444,7 @@ public final class Hooks {
 
     /** Before the JVM unlocks, unless an exception is under way. */
     public static void releasing(Object locked) {
-        if (locked instanceof Hold) {
-            Outsiders.checkpoint();
-        } else {
+        if (!(locked instanceof Hold)) {
             checkpoint();
         }
     }
@@ -487,7 +479,6 @@ public final class Hooks {
     /** Before a private lock is released, or its condition is awaited. */
     public static void checkpoint() {
         tell(Threads::checkpoint);
-        Outsiders.checkpoint();
     }
 
     // The thread
@@ -500,12 +491,15 @@ public final class Hooks {
         }
     }
 
-    /** Before a parallel stream or the like may be started. */
+    /** At the start of a method that may start a parallel stream or the like. */
     public static void forking() {
-        Frame frame = ObjectSpace.frame();
-        if (frame != null) {
-            Tasks.fork(frame);
-        }
+        Tasks.anyForks = true;
+        Errand.fork();
+    }
+
+    /** Returns what to give to a stream in place of the function. */
+    public static @Nullable Object step(Class<?> type, @Nullable Object function) {
+        return Tasks.anyForks && function != null ? Tasks.step(type, function) : function;
     }
 
     /** Returns what to give to another thread in place of the task. An application's own executor may look into it. */
@@ -555,16 +549,10 @@ public final class Hooks {
 
     /** Before a call that may block in the JDK. */
     public static void pausing() {
-        Outsiders.checkpoint();
-        tell(PAUSING);
+        publishing(null);
     }
 
-    /** After that call, which may have blocked for so long that the process has lost its lease. */
-    public static void paused() {
-        tell(PAUSED);
-    }
-
-    /** As {@link #paused}, where nothing came before. */
+    /** After a call that may have blocked for so long that the process has lost its lease. */
     public static void woke() {
         tell(POLL);
     }

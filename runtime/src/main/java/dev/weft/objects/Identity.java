@@ -8,6 +8,7 @@ import dev.weft.values.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,13 @@ public final class Identity {
 
     @Nullable
     Roster roster;
+
+    /** The objects of a roster, by identity. */
+    record Listed(Roster roster, Set<Object> objects) {}
+
+    /** Made when a call beside a holder first asks. */
+    @Nullable
+    Listed listed;
 
     /** Null until the body's code has reached outside it. */
     volatile Parts.@Nullable Owner owner;
@@ -127,6 +135,11 @@ public final class Identity {
             all.remove(index < 0 ? all.size() - 1 : index);
             holds = all.isEmpty() ? null : all;
         }
+    }
+
+    synchronized boolean isLockedBy(Thread thread) {
+        List<Hold> all = holds;
+        return all != null && all.stream().anyMatch(hold -> hold.thread == thread);
     }
 
     boolean holdsLocks() {

@@ -51,13 +51,18 @@ final class Messages {
         return value == null ? NOTHING_REPLY : reply(RETURNED, Objects.requireNonNull(Borrowed.unwrap(value)), what);
     }
 
-    /** If the throwable cannot travel, a refusal that describes it goes instead. */
     byte[] threw(Throwable thrown) {
+        return threw(thrown, () -> {});
+    }
+
+    /** If the throwable cannot travel, the action runs, and a refusal that describes it goes instead. */
+    byte[] threw(Throwable thrown, Runnable ifRefused) {
         OutOfMemory.inApplication(thrown);
         String what = "the exception " + thrown.getClass().getName();
         try {
             return reply(THREW, thrown, what);
         } catch (RefusedError refused) {
+            ifRefused.run();
             RefusedError instead = new RefusedError(refused.getMessage() + " It was: " + thrown);
             instead.setStackTrace(thrown.getStackTrace());
             return reply(THREW, instead, what);

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.Barrier;
 import dev.weft.thread.Frame;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -30,6 +31,7 @@ public final class Operation {
     private final boolean writes;
     private final long mask;
     private final long reaches;
+    private final long looksAt;
     private @Nullable MethodHandle handle;
 
     Operation(java.lang.reflect.Member member, boolean writes, String wireName) {
@@ -40,7 +42,9 @@ public final class Operation {
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
-        this.mask = writes && !Modifier.isTransient(member.getModifiers()) ? 1L << SharedType.bit((Field) member) : 0;
+        long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);
+        this.mask = writes ? bit : 0;
+        this.looksAt = writes ? 0 : bit;
         this.reaches = mayHoldParts() ? mask : 0;
         this.isSynchronized = member instanceof Method method && method.isAnnotationPresent(WasSynchronized.class);
     }
@@ -85,7 +89,11 @@ public final class Operation {
         if (Modifier.isTransient(member.getModifiers()) && !isMethod()) {
             Hooks.expose(false);
         }
+        if (mask != 0 && Barrier.isArmed()) {
+            frame.assigning(mask, arguments[0]);
+        }
         frame.written |= mask;
+        frame.read |= looksAt;
         frame.reached |= reaches;
         return target.invoke(frame.body(), arguments);
     }

@@ -34,20 +34,8 @@ final class Outsiders {
             return;
         }
         Frame frame = space.threads.frame();
-        if ((frame != null && !frame.isVisiting()) || (via != null && Parts.isClaimed(via))) {
-            return;
-        }
-        if (frame == null) {
-            Tasks.checkpoint();
-        } else {
+        if (frame != null && frame.isVisiting() && (via == null || !Parts.isClaimed(via))) {
             space.threads.checkpoint();
-        }
-    }
-
-    /** Before the thread releases a lock, blocks or calls a shared object. */
-    static void checkpoint() {
-        if (any && ObjectSpace.frame() == null) {
-            Tasks.checkpoint();
         }
     }
 }

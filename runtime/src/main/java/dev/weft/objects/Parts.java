@@ -123,6 +123,15 @@ final class Parts {
         }
     }
 
+    /** Comes before a task runs that may hold parts which the body has gained since its last save. */
+    static void claimNew(Identity identity) {
+        boolean walked = identity.owner != null || identity.constructing;
+        watch(identity);
+        if (walked) {
+            saving(identity);
+        }
+    }
+
     /** Comes before any save of the body. Returns what to tell {@link #savedWhole}. */
     static long saving(Identity identity) {
         Owner owner = identity.owner;
@@ -238,7 +247,7 @@ final class Parts {
         }
     }
 
-    private static Set<Object> partsNow(Identity identity) {
+    static Set<Object> partsNow(Identity identity) {
         Object body = Objects.requireNonNull(identity.body);
         Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Root root : ROOTS.get(body.getClass())) {
@@ -296,11 +305,11 @@ final class Parts {
             if (identity != null) {
                 Frame frame = Hooks.frameIn(identity);
                 if (frame != null) {
-                    mark(frame, claim.fields);
+                    frame.reached |= claim.fields;
                     return true;
                 }
-                if (Tasks.changing(identity, claim.fields)) {
-                    return true;
+                if (Errand.enterIfFor(identity)) {
+                    return admit(claim, part); // an undoing may have come first
                 }
                 // A running call may have taken it out of the state to hand it over.
                 if (!partsNow(identity).contains(part)) {
@@ -312,11 +321,6 @@ final class Parts {
             return true;
         }
         throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));
-    }
-
-    private static void mark(Frame frame, long fields) {
-        frame.reached |= fields;
-        Hooks.handling(frame, fields);
     }
 
     /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. */

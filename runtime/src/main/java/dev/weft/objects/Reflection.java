@@ -35,8 +35,7 @@ final class Reflection {
     }
 
     /**
-     * Marks the field. Only a certain write counts as an assignment, which is saved whatever the monitor's holder has put
-     * there. Where the field is unknown or transient, any may have changed.
+     * Marks the field. Where it is unknown or transient, any may have changed.
      */
     static void note(Frame frame, Object accessor, Object target, boolean writes) {
         Marks marks = MARKS.get(accessor);
@@ -45,8 +44,12 @@ final class Reflection {
             MARKS.put(accessor, marks);
         }
         frame.reached |= marks.reached;
+        frame.read |= marks.written;
         if (writes && !(accessor instanceof MethodHandle getter && getter.type().parameterCount() == 1)) {
-            frame.written |= marks.written;
+            frame.assigning(marks.written);
+            if (marks.written == 0) {
+                frame.changing(null);
+            }
         }
     }
 

@@ -58,7 +58,6 @@ public final class Substitutes {
         } else if (nanos < 0 || nanos > 999_999) {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
-            Outsiders.checkpoint();
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
             // A wait of over a century has no limit, and no deadline that could overflow.
             threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
@@ -161,6 +160,9 @@ public final class Substitutes {
         if (change != 0 && frame != null && Identity.of(lock) == null) {
             Identity identity = Bodies.identityIn(frame);
             Identity.Hold hold = new Identity.Hold(lock, frame.thread(), Thread.currentThread());
+            if (change < 0 && frame.isVisiting() && !identity.isLockedBy(Thread.currentThread())) {
+                return; // a task took the lock before it entered the frame
+            }
             if (change > 0) {
                 identity.locked(hold);
             } else {

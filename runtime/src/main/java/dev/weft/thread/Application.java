@@ -1,8 +1,8 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,59 +40,30 @@ public interface Application {
     /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
     byte[] save(Object body);
 
-    /** The state {@code base}, with these fields as the body has them now. */
-    byte[] saveFields(Object body, byte[] base, long fields);
+    /** Lays the body beside that state, which is its last saved one. */
+    StateDiff compare(Object body, byte[] state);
 
-    /** Those of the fields whose values are otherwise than in that state. */
-    default long differing(Object body, byte[] state, long fields) {
-        return fields;
+    /** Whether the object was in the body when that state was saved. It is only a hint. */
+    default boolean wasPart(Object body, byte[] state, Object object) {
+        return false;
     }
 
-    /** These fields, and all that have a mutable part in common with them, now or in that state. */
-    default long sharing(Object body, byte[] state, long fields) {
-        return fields;
-    }
-
-    /** What the body holds now, for {@link #changedSince} and {@link #merge}. Its last saved state is {@code base}. */
-    default Object note(Object body, byte[] base) {
-        return save(body);
-    }
-
-    /** Those of the fields whose values are otherwise than they were noted. */
-    default long changedSince(Object body, Object note, long fields) {
-        return differing(body, (byte[]) note, fields);
-    }
-
-    /**
-     * The state {@code base}, with all that has happened since the note, if there is one; with the values that the
-     * {@code assigned} fields have now; and with all that the {@code whole} fields lead to as it is now. Null only if
-     * what has happened cannot be told from earlier changes.
-     */
-    default byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
-        return note == null ? saveFields(body, base, assigned | whole) : null;
-    }
-
-    /** Whether one of the values is or leads to a part of the body that is otherwise than in that state. */
-    default boolean leadToChange(Object body, byte[] state, Set<Object> values) {
+    /** Whether the object is in the body now. Other threads may go on meanwhile. */
+    default boolean isPart(Object body, Object object) {
         return true;
     }
+
+    /** Whether nothing in the value can change. */
+    default boolean isPlain(@Nullable Object value) {
+        return true;
+    }
+
+    /** A call without the monitor has saved the holder's unreleased writes, since both had changed these fields. */
+    default void savedWithHolder(Object body, long fields) {}
 
     /** Whether the body has unsaved data that may reflect its state, and that {@link #restore} would leave stale. */
     default boolean hasCaches(Object body) {
         return false;
-    }
-
-    /** For an error's message. */
-    default String fieldNames(Object body, long fields) {
-        return "a field";
-    }
-
-    /** The fields that hold something made for use without a lock, such as an atomic or a concurrent collection. */
-    long concurrentFields(Object body);
-
-    /** The fields that lead to such a thing, at any depth. */
-    default long fieldsWithConcurrentParts(Object body) {
-        return concurrentFields(body);
     }
 
     /**

@@ -43,9 +43,6 @@ final class Cell {
 
     boolean mustStay;
 
-    /** How many of its stains have not been wiped; see {@link Rollbacks}. */
-    int stains;
-
     @Nullable
     Object body;
 
@@ -76,6 +73,13 @@ final class Cell {
     /** While set, no other thread runs in the object. */
     volatile @Nullable Strand frozenBy;
 
+    /** The threads that the saver has armed in the {@link Barrier}. */
+    @Nullable
+    List<Thread> stopping;
+
+    /** The save under way has the changes of frames; see {@link Frame#saving}. */
+    boolean covering;
+
     /** Strands to wake when the maker, the saver or the holder is done. */
     private @Nullable List<Strand> sleepers;
 
@@ -92,22 +96,24 @@ final class Cell {
     @Nullable
     Cell heldBelow;
 
-    /** Fields touched by frames that the holder has left since it took the monitor. */
+    /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
     long heldTouched;
 
-    /** Numbers the saves, and gives the last that wrote the whole state; see {@link Overlap}. */
-    int savesBegun;
+    /** The hold is being undone, so nothing of it may be saved. */
+    boolean holdIsVoid;
 
-    int lastWholeSave;
+    /** Null until the holder, or the constructor, starts a task. */
+    @Nullable
+    TaskGroup tasks;
 
-    /** Counts the times that a holder began to run in the object. */
-    int holderActivations;
+    /** Null until a call without the monitor changes the object during this hold. */
+    volatile @Nullable SharedHold sharedHold;
 
-    /** Since when calls have waited for this hold to end, or 0; see {@link UnlockedWrites}. */
-    long releaseAwaitedSinceNanos;
+    /** How many of its frames are watched, are {@link Frame#unsaved}, and have paused in an update. */
+    int watched;
 
-    /** A paused frame has left its save to the next holder. */
-    boolean saveBeforeHold;
+    int unsavedFrames;
+    int pausedInUpdates;
 
     /** The holder was woken by a notify, which must pass on if it dies before releasing. */
     boolean holderNotified;
@@ -154,6 +160,7 @@ final class Cell {
 
     Frame push(Strand strand) {
         Frame frame = new Frame(strand, this, body);
+        frame.group = TaskGroup.joinedIn(this);
         frame.next = frames;
         if (frames != null) {
             frames.previous = frame;
@@ -164,6 +171,8 @@ final class Cell {
     }
 
     void pop(Frame frame) {
+        Watches.end(frame);
+        setUnsaved(frame, false);
         if (frame.previous == null) {
             frames = frame.next;
         } else {
@@ -178,9 +187,6 @@ final class Cell {
     }
 
     void activate(Strand strand) {
-        if (strand == holder) {
-            holderActivations++;
-        }
         strand.nextActive = active;
         if (active != null) {
             active.previousActive = strand;
@@ -210,6 +216,49 @@ final class Cell {
             }
         }
         return touched;
+    }
+
+    /** Under the lock: the marks of the holder and its tasks. */
+    long unreleased() {
+        long marks = holder == null ? 0 : touchedBy(holder);
+        for (Frame frame = tasks == null ? null : frames; frame != null; frame = frame.next) {
+            marks |= frame.group == tasks ? frame.touched() : 0;
+        }
+        return marks;
+    }
+
+    /** Under the lock: a copy. */
+    List<Frame> frames() {
+        List<Frame> all = new ArrayList<>();
+        for (Frame frame = frames; frame != null; frame = frame.next) {
+            all.add(frame);
+        }
+        return all;
+    }
+
+    boolean hasFrame(Frame frame) {
+        return frames == frame || frame.previous != null;
+    }
+
+    void setUnsaved(Frame frame, boolean unsaved) {
+        if (frame.unsaved != unsaved) {
+            frame.unsaved = unsaved;
+            unsavedFrames += unsaved ? 1 : -1;
+        }
+    }
+
+    /** Not while the object is under construction or deleted, nor when called back from its own save or load. */
+    boolean maySave(Strand strand) {
+        Strand busy = saver;
+        if (history == null && busy != null && busy != strand) {
+            strand.await(
+                    () -> saver == null || sleep(strand)); // a constructor's task may be just too late for its save
+        }
+        return history != null && body != null && busy != strand && !loading;
+    }
+
+    boolean maySave(Frame frame) {
+        return frame.body == body && maySave(frame.strand);
     }
 
     /** The union of these fields over the frames of living threads, but for one. Takes the lock. */

@@ -2,27 +2,22 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One call's stay in one shared object. */
+/**
+ * One call's stay in one shared object. Its <em>marks</em> are the fields that it may have changed. A set of fields is a
+ * mask: bit i is field i, and fields past 62 share bit 63. Only the frame's own thread writes the marks.
+ */
 public final class Frame {
-    private static final int MOST_ALIASES = 100_000;
-
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
-    /** The fields assigned since the last save. Bit i is field i; fields past 62 share bit 63. Woven code sets it. */
+    /** The fields assigned since the frame last saved. */
     public long written;
 
-    /** The fields whose mutable contents were reached, and so may have changed, since the last save. */
+    /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
     public long reached;
-
-    /** All fields, if a transient one was reached since the last save. It may lead anywhere, but seldom does. */
-    public long viaTransient;
 
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
     public long filled;
@@ -30,49 +25,58 @@ public final class Frame {
     /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
     public long glanced;
 
-    /** The fields whose parts its code has stored into or passed on without the monitor. That outlasts any save. */
-    public long handled;
-
-    private final Ref ref;
-    final Strand strand;
-    final Cell cell;
-    final @Nullable Frame outer;
+    /** The fields that were read outside synchronized methods. An assignment to one may build on what it held. */
+    public long read;
 
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 
-    /** The aliased fields of which the call may have used any part without the monitor, and not only {@link #aliases}. */
-    public long unguarded;
+    /** Null unless every change that the frame has made since its marks were last saved is known: it is then in here. */
+    volatile @Nullable ChangeLog log;
 
-    /** By identity: what it has picked up without the monitor after a save, and may lead into the state. */
-    @Nullable
-    Set<Object> aliases;
+    /** Fields with unsaved changes that the frame answers for, whatever its log says. Written under the lock. */
+    volatile long owed;
 
-    /** The call has given a task to another thread. */
-    private boolean lent;
+    /** Such fields, while a save that has them is being written. Written under the lock. */
+    volatile long saving;
 
-    /** It waits for another object or thread, and has no unsaved change but those that it is {@link #unsure} of. */
+    /** It has paused with changes that may be unsaved, and the next holder must save them first. Under the lock. */
+    boolean unsaved;
+
+    /** It waits for another object or for the monitor, and has changed nothing since it saved or became unsaved. */
     boolean paused;
 
-    /** It has paused for a call of the JDK's that may block, and has not been seen to come back. */
-    boolean blocking;
+    /** The innermost update that it is in the middle of, inside the JDK. */
+    volatile Updates.@Nullable Update update;
 
-    private boolean doubted;
+    /** The hold that the frame was started for, if it is a task's. */
+    @Nullable
+    TaskGroup group;
 
-    private volatile boolean takenBack;
+    /** The frame that waits for this one, if this runs one step of its parallel stream. */
+    @Nullable
+    Frame parent;
+
+    /** Whether the steps of its parallel streams may still leave their saves to it. */
+    boolean takesSteps;
 
     /** The call has waited for all that it and its object had seen. */
     public boolean exposed;
 
-    /** Null unless the call has run beside another thread's unreleased writes, or has put off a save. */
-    @Nullable
-    Overlap overlap;
-
-    /** It runs a lambda or inner object of the body for another thread, and is no call. */
+    /** It runs a task, lambda or inner object of the body for another thread, and is no call. */
     boolean visiting;
+
+    /** Its result could not be sent. */
+    boolean resultRefused;
 
     /** How many other objects its thread is the saver of, in operations that it has asked for; see {@link Snapshots}. */
     int savesElsewhere;
+
+    private int tasks;
+    private final Ref ref;
+    final Strand strand;
+    final Cell cell;
+    final @Nullable Frame outer;
 
     /** The cell's other frames. */
     @Nullable
@@ -105,11 +109,6 @@ public final class Frame {
         return ref;
     }
 
-    /** What {@link Application#note} gave for this frame, if that still counts. */
-    public @Nullable Object note() {
-        return overlap == null ? null : overlap.before;
-    }
-
     public boolean isVisiting() {
         return visiting;
     }
@@ -140,132 +139,101 @@ public final class Frame {
         }
     }
 
-    /** The call gives a task to another thread. Returns the fields that the task may lead into, as far as is known. */
-    public long lend() {
-        lent = true;
-        alias(marked());
-        return marked();
+    /** The frame's code changes the object, which may be a part of the state. Null stands for one that is not known. */
+    public void changing(@Nullable Object target) {
+        if (strand != null) {
+            strand.site.saves.watches.changing(this, target);
+        }
     }
 
-    /**
-     * Any field may have changed. The return saves them all, unless another thread has unreleased writes: those may be
-     * in a part that an unmarked field also leads to.
-     */
-    public void doubt() {
-        doubted = true;
+    /** Its code is about to give one field of the body this value. */
+    public void assigning(long field, @Nullable Object value) {
+        if (strand != null) {
+            strand.site.saves.watches.assigning(this, field, value);
+        }
     }
 
-    /** Whether it is too late for the call's own last save to cover what its tasks write. For any thread. */
-    public boolean hasTakenBack() {
-        return takenBack;
+    /** Its code may assign these fields in a way that does not show the values. */
+    public void assigning(long fields) {
+        read |= fields;
+        if (strand != null) {
+            strand.site.saves.watches.assigningUnseen(this, fields);
+        }
+        written |= fields;
     }
 
-    /** Has the return save these fields, but for those in which another thread has unreleased writes. */
-    public void alias(long fields) {
+    /** Its code calls the JDK to update the container, and the JDK may call back midway; see {@link Updates}. */
+    public void beginUpdate(Object container, boolean tears) {
+        update = new Updates.Update(container, tears, update);
+    }
+
+    public void endUpdate(boolean completed) {
+        Updates.Update ended = Objects.requireNonNull(update);
+        update = ended.outer();
+        if (!completed && isDead()) {
+            strand.site.saves.updates.brokenOff(this, ended);
+        }
+    }
+
+    /** If the call is the outermost on a synchronized method, its hold is undone instead of released. */
+    public void refuseResult() {
+        resultRefused = true;
+    }
+
+    /** The fields whose parts its code may have in hand. */
+    public long held() {
+        return cell != null && cell.maker == strand ? Saves.ALL : reached | aliased;
+    }
+
+    /** Its code may start a parallel stream. */
+    public void fork() {
+        takesSteps = true;
+    }
+
+    public boolean hasForked() {
+        return takesSteps;
+    }
+
+    /** Its code gives out a task that may hold parts. Returns how many it has given. */
+    public int countTask() {
+        return ++tasks;
+    }
+
+    /** It runs a task that may hold parts of these fields. */
+    public void borrow(long fields) {
         aliased |= fields;
     }
 
-    /** Code outside the call may have changed these fields by way of that value, and the call answers for it. */
-    public void changedThrough(@Nullable Object value, long fields) {
-        alias(fields);
-        handle(fields);
-        pickUp(value, fields);
+    /** It runs a step of that frame's parallel stream, if there is one. */
+    public void runFor(@Nullable Frame waiting) {
+        parent = waiting != null && waiting.cell == cell ? waiting : null;
     }
 
-    /** The call's code is about to change a part of these fields, or may be. */
-    public void handle(long fields) {
-        if (lacksMonitor()) {
-            handled |= fields;
-        }
-    }
-
-    /** The call's code picks up a value that may lead into these fields. */
-    public void pickUp(@Nullable Object value, long fields) {
-        if (((aliased | viaTransient) & ~unguarded & fields) != 0 && lacksMonitor()) {
-            keep(value);
-        }
-    }
-
-    private boolean lacksMonitor() {
-        return cell != null && cell.holder != strand;
-    }
-
-    private void keep(@Nullable Object value) {
-        aliases = aliases != null ? aliases : Collections.newSetFromMap(new IdentityHashMap<>(2));
-        if (value != null && aliases.add(value) && aliases.size() > MOST_ALIASES) {
-            aliases = null;
-            unguarded = Saves.ALL;
-        }
-    }
-
-    Overlap overlap() {
-        if (overlap == null) {
-            overlap = new Overlap();
-        }
-        return overlap;
-    }
-
-    long unsure() {
-        return overlap == null ? 0 : overlap.unsure(cell);
-    }
-
-    long unsureAndOwn() {
-        return overlap == null ? 0 : overlap.own(cell);
-    }
-
-    /** The fields that the monitor's holder may have changed, and that this frame must not save. */
-    long unreleased() {
-        if (cell.holder == null || cell.holder == strand) {
-            return 0;
-        }
-        try (var _ = strand.site.loop.lock()) {
-            return cell.holder == null || cell.holder == strand ? 0 : cell.touchedBy(cell.holder);
-        }
-    }
-
-    /** Before the call's last save. */
-    void takeBack() {
-        if (lent) {
-            doubt();
-            takenBack = true;
-        }
-    }
-
-    /** The fields that the call may have changed. */
+    /** The frame's marks. */
     public long touched() {
-        return doubted ? Saves.ALL : marked();
+        return fresh() | aliased | owed;
     }
 
-    /** Whether the call may have had a mutable part in hand. Counters and arrays of primitives give it none. */
-    public boolean hasHeldParts() {
-        return doubted || (reached | viaTransient | aliased) != 0;
+    /** The marks that its code has made since the frame last saved. */
+    long fresh() {
+        return written | reached | filled;
     }
 
-    long marked() {
-        return written | changed() | aliased;
+    /** Whether its writes are part of the current hold. */
+    boolean isInHold() {
+        return cell.holder == strand || (group != null && group.state == TaskGroup.State.OPEN);
     }
 
-    /** The fields whose contents may have changed since the last save. */
-    long changed() {
-        return used() | viaTransient;
+    /** Whether it is a task's, whose hold has been undone. */
+    boolean isUndone() {
+        return group != null && group.state == TaskGroup.State.UNDONE;
     }
 
-    /** Those of them that the code has named. */
-    long used() {
-        return reached | filled;
-    }
-
+    /** For the frame's own thread. */
     void markSaved() {
-        unguarded |= lacksMonitor() ? reached : 0;
-        aliased |= reached | viaTransient;
-        viaTransient = 0;
+        aliased |= reached;
         written = 0;
         reached = 0;
         filled = 0;
-    }
-
-    /** The frame pauses with its changes unsaved. */
-    void leaveSave() {
-        overlap().setUnsure(cell, marked(), used());
     }
 }

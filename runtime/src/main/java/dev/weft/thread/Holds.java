@@ -52,6 +52,7 @@ final class Holds {
             try {
                 strand.site.monitors.exit(strand, own);
             } finally {
+                strand.site.saves.unlocked.released(strand);
                 strand.resume();
             }
             return;

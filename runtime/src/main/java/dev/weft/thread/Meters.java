@@ -28,6 +28,7 @@ final class Meters {
     private long ended;
     private long failed;
     private long interrupts;
+    private long savesWithHolder;
     private int untilSample = 1;
 
     Meters(Site site) {
@@ -80,6 +81,10 @@ final class Meters {
         }
     }
 
+    void savedWithHolder() {
+        savesWithHolder++;
+    }
+
     void interrupted() {
         interrupts++;
     }
@@ -112,6 +117,7 @@ final class Meters {
             case INTERRUPTS -> interrupts;
             case THREADS_PRESENT -> site.strands.size();
             case OBJECTS_IN_HEAP -> site.cells.all().size();
+            case UNRELEASED_SAVES -> savesWithHolder;
             case LEASED -> site.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();

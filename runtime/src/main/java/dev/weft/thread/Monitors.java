@@ -25,9 +25,7 @@ final class Monitors {
     void enter(Strand strand, Cell cell) {
         try {
             strand.await(() -> hold(strand, cell));
-            if (cell.saveBeforeHold) {
-                site.saves.unlocked.saveForPaused(strand, cell);
-            }
+            site.saves.unlocked.holding(strand, cell);
         } catch (Error e) {
             try (var _ = site.loop.lock()) {
                 strand.footprint.pop(strand.nameOf(cell));
@@ -92,6 +90,7 @@ final class Monitors {
         Wait wait = new Wait(strand, cell, nanos);
         try {
             strand.await(wait::step);
+            site.saves.unlocked.holding(strand, cell);
         } catch (ThreadFailedError e) {
             regainToUnwind(strand, cell, wait.begun);
             throw e;
@@ -233,7 +232,13 @@ final class Monitors {
         cell.heldTouched = 0;
         cell.holderNotified = false;
         cell.token = 0;
-        cell.releaseAwaitedSinceNanos = 0;
+        cell.holdIsVoid = false;
+        if (cell.sharedHold != null) {
+            cell.sharedHold = null;
+        }
+        if (cell.maker == null) {
+            TaskGroup.end(cell, strand.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);
+        }
         cell.wakeSleepers();
         if (cell.holderQueued && strand.contended > 0) {
             strand.contended--;
@@ -252,6 +257,7 @@ final class Monitors {
     void transfer(Strand from, Strand to, Cell cell) {
         unlink(from, cell);
         link(to, cell);
+        cell.holdIsVoid = true;
     }
 
     private void grant(Strand strand, Cell cell) {

@@ -3,7 +3,6 @@ package dev.weft.thread;
 import dev.weft.RefusedError;
 import dev.weft.wire.In;
 import java.util.Objects;
-import java.util.function.Function;
 
 /** Runs each {@link Op} on the object's owner, on the thread that asked for it. */
 final class Operations {
@@ -60,16 +59,29 @@ final class Operations {
     private byte[] invoke(Strand strand, Cell cell, byte[] request) {
         try {
             if (!site.app.isSynchronized(cell.ref, request) || cell.holder == strand) {
-                return inFrame(strand, cell, frame -> site.app.invoke(frame, request));
+                return call(begin(strand, cell), request);
             }
             enter(strand, cell);
             try {
-                return inFrame(strand, cell, frame -> site.app.invoke(frame, request));
+                Frame frame = begin(strand, cell);
+                byte[] reply = call(frame, request);
+                if (frame.resultRefused) {
+                    site.saves.refuse(strand, cell);
+                }
+                return reply;
             } finally {
                 site.monitors.exit(strand, cell);
             }
         } catch (RuntimeException | Error e) {
             return failure(strand, e);
+        }
+    }
+
+    private byte[] call(Frame frame, byte[] request) {
+        try {
+            return site.app.invoke(frame, request);
+        } finally {
+            end(frame);
         }
     }
 
@@ -84,17 +96,21 @@ final class Operations {
         site.monitors.enter(strand, cell);
     }
 
-    /** Runs the code in a new frame. What it wrote without the monitor is saved before this returns. */
-    <T> T inFrame(Strand strand, Cell cell, Function<Frame, T> code) {
-        make(strand, cell, () -> cell.push(strand));
+    /** Makes a new frame, which the thread must {@link #end}. */
+    Frame begin(Strand strand, Cell cell) {
+        make(strand, cell, () -> {
+            TaskGroup.refuseIfUndone(cell.ref);
+            cell.push(strand);
+        });
         Frame frame = Objects.requireNonNull(strand.frame);
+        site.saves.unlocked.entered(frame);
+        return frame;
+    }
+
+    /** Saves what the frame wrote without the monitor, and leaves it. */
+    void end(Frame frame) {
         try {
-            site.saves.unlocked.entered(frame);
-            try {
-                return code.apply(frame);
-            } finally {
-                site.saves.unlocked.returning(frame);
-            }
+            site.saves.unlocked.returning(frame);
         } finally {
             leave(frame);
         }
@@ -110,8 +126,8 @@ final class Operations {
                 if (mustStay && strand.pins > 0) {
                     site.cells.pin(strand, cell);
                 }
-                if (cell.holder == strand) {
-                    cell.heldTouched |= frame.touched();
+                if (frame.isInHold()) {
+                    cell.heldTouched |= cell.holder == null ? 0 : frame.touched();
                 } else if (strand.death != null && frame.touched() != 0) {
                     site.rollbacks.stain(strand, cell, frame.touched());
                 }
@@ -158,6 +174,7 @@ final class Operations {
             body = state == null ? construct(strand, cell) : load(strand, cell, state);
         } finally {
             try (var _ = site.loop.lock()) {
+                TaskGroup.end(cell, body == null ? TaskGroup.State.UNDONE : TaskGroup.State.RELEASED);
                 cell.body = body;
                 cell.maker = null;
                 cell.loading = false;
@@ -167,9 +184,12 @@ final class Operations {
         make(strand, cell, then);
     }
 
-    /** Objects that are keys in each other's collections call each other to load, and would wait for ever. */
+    /**
+     * Objects that are keys in each other's collections call each other to load, and a constructor may wait for its
+     * tasks. Either would wait for ever.
+     */
     private static boolean letsIn(Cell cell, Strand strand) {
-        return strand.loading && cell.loading && cell.loadCalled;
+        return (strand.loading && cell.loading && cell.loadCalled) || TaskGroup.joinedIn(cell) != null;
     }
 
     /** The strand is about to call an object. */
@@ -209,7 +229,6 @@ final class Operations {
                 throw new Thrown(e);
             }
             frame.bind(body);
-            frame.takeBack();
             site.saves.create(strand, cell);
             return body;
         } finally {

@@ -39,7 +39,6 @@ final class Rollbacks {
             strand.stains = new ArrayList<>();
         }
         strand.stains.add(new Cell.Stain(cell, fields));
-        cell.stains++;
     }
 
     /** The dead strand has left all shared calls and monitors here. */
@@ -79,7 +78,6 @@ final class Rollbacks {
         long fields = stains.stream().mapToLong(Cell.Stain::fields).reduce(0, (a, b) -> a | b);
         Runnable forget = () -> {
             for (int i = 0; i < stains.size(); i++) {
-                cell.stains--;
                 site.cells.leave(cell);
             }
         };
@@ -92,7 +90,7 @@ final class Rollbacks {
     }
 
     private void freeMonitor(Strand strand, Cell cell) {
-        if (needsUndoing(cell, cell.heldTouched)) {
+        if (needsUndoing(cell, cell.tasks == null ? cell.heldTouched : Saves.ALL)) {
             Strand janitor = undo(cell, () -> cell.heldTouched, () -> {}, holder -> {
                 if (holder.death == null) { // otherwise it is fenced in its turn
                     passOn(holder, cell);

@@ -1,39 +1,52 @@
 package dev.weft.thread;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Writes an object's state to its log. A release saves the whole state. */
+/**
+ * Takes a snapshot of an object's state and writes it to the log. A method here returns once the record is on its way;
+ * {@link Causality} waits for it. The rule is in {@code docs/internals/unlocked-writes.md}.
+ */
 final class Saves {
     static final long ALL = -1L;
 
     /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
     private static final int LARGE_BYTES = 16 * 1024;
 
+    /** One kind of save. Both methods run on the cell's saver. */
+    interface Kind {
+        /** The state to write. It freezes the object if it reads it. */
+        byte[] encode(Strand saver, Cell cell);
+
+        /** The state cannot be saved, and the error will go on. */
+        void refused(Strand saver, Cell cell);
+    }
+
     final UnlockedWrites unlocked;
     final Undoing undoing;
+    final Watches watches;
+    final Updates updates;
 
     private final Site site;
+    private final Kind release = new Release();
     private boolean congested;
 
-    /** A state to write. It is whole if it has all that the body holds. */
-    @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Draft(byte[] state, boolean whole) {}
-
-    Saves(Site site) {
+    Saves(Site site, Watches watches) {
         this.site = site;
+        this.watches = watches;
         this.unlocked = new UnlockedWrites(site, this);
         this.undoing = new Undoing(site);
+        this.updates = new Updates(site);
     }
 
     /** The holder leaves the monitor, or waits. */
     void release(Strand strand, Cell cell) {
         strand.checkAlive();
-        if (cell.touchedBy(strand) != 0 && cell.history != null && !cell.loading) {
-            save(strand, cell, body -> new Draft(site.app.save(body), true));
+        if ((cell.touchedBy(strand) != 0 || cell.tasks != null) && cell.maySave(strand)) {
+            save(strand, cell, release);
             for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
                 if (frame.cell == cell) {
                     frame.markSaved();
@@ -44,7 +57,36 @@ final class Saves {
 
     /** The first save, after the constructor. */
     void create(Strand strand, Cell cell) {
-        save(strand, cell, body -> new Draft(site.app.save(body), true));
+        save(strand, cell, release);
+    }
+
+    private final class Release implements Kind {
+        @Override
+        public byte[] encode(Strand saver, Cell cell) {
+            byte[] state = whole(saver, cell);
+            if (cell.tasks != null) {
+                try (var _ = site.loop.lock()) {
+                    TaskGroup.end(cell, TaskGroup.State.RELEASED);
+                    cover(cell, cell.frames());
+                }
+            }
+            return state;
+        }
+
+        @Override
+        public void refused(Strand saver, Cell cell) {
+            undoing.undoHold(saver, cell);
+        }
+    }
+
+    /** Undoes a hold whose holder lives on. */
+    void refuse(Strand holder, Cell cell) {
+        holder.await(() -> Snapshots.claim(holder, cell));
+        try {
+            undoing.undoHold(holder, cell);
+        } finally {
+            Snapshots.finish(cell);
+        }
     }
 
     boolean delete(Strand strand, Cell cell) {
@@ -59,44 +101,100 @@ final class Saves {
             cell.body = null;
             cell.heldTouched = 0;
             cell.mustStay = false;
+            TaskGroup.end(cell, TaskGroup.State.RELEASED);
         }
         return existed;
     }
 
-    /** If the state cannot be saved, the strand's changes are undone and the error goes on. */
-    void save(Strand strand, Cell cell, Function<Object, Draft> encoder) {
-        strand.await(() -> Snapshots.claim(strand, cell));
-        try {
-            Object body = Objects.requireNonNull(cell.body);
-            Draft draft;
-            try {
-                draft = Snapshots.frozen(strand, cell, () -> {
-                    cell.savesBegun++;
-                    return encoder.apply(body);
-                });
-            } catch (RuntimeException | Error e) {
-                strand.checkAlive();
-                Frame frame = strand.frame;
-                // A frame that only saves for other threads has nothing to undo, and they may still be writing.
-                if (cell.holder == strand || frame == null || frame.marked() != 0) {
-                    undoing.restore(strand, cell, () -> cell.touchedBy(strand));
+    /** For the saver: the live state, with everybody's changes. */
+    byte[] whole(Strand saver, Cell cell) {
+        Object body = Objects.requireNonNull(cell.body);
+        Snapshots.freeze(saver, cell);
+        byte[] last = cell.state();
+        if (last != null && !Updates.of(cell).isEmpty()) {
+            Updates.requireReadable(cell);
+            Updates.requireWhole(cell, site.app.compare(body, last), ALL);
+        }
+        byte[] state = site.app.save(body);
+        if (cell.watched > 0 || cell.unsavedFrames > 0 || (saver.frame != null && saver.frame.owed != 0)) {
+            try (var _ = site.loop.lock()) {
+                cover(cell, cell.frames());
+            }
+        }
+        return state;
+    }
+
+    /** The snapshot has all that these frames have changed. They answer for it until it is written. Under the lock. */
+    static void cover(Cell cell, List<Frame> frames) {
+        cell.covering = true;
+        for (Frame frame : frames) {
+            ChangeLog log = frame.log;
+            boolean clean = log != null ? log.isEmpty() : frame.paused && !frame.unsaved;
+            frame.saving |= frame.owed | (clean ? 0 : frame.touched()) | (log == null ? 0 : log.assigned());
+            frame.owed = 0;
+            if (log != null) {
+                log.clear();
+            }
+            if (frame.paused || log != null) {
+                cell.setUnsaved(frame, false);
+            }
+        }
+    }
+
+    private void uncover(Cell cell, boolean written) {
+        try (var _ = site.loop.lock()) {
+            cell.covering = false;
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (!written && frame.saving != 0) {
+                    frame.owed |= frame.saving;
+                    cell.setUnsaved(frame, true);
                 }
-                throw e;
+                frame.saving = 0;
             }
-            cell.frozenBy = null;
-            if (!Arrays.equals(draft.state, cell.state())) {
-                write(strand, cell, draft.state);
+        }
+    }
+
+    void save(Strand strand, Cell cell, Kind kind) {
+        while (true) {
+            try {
+                saveOnce(strand, cell, kind);
+                return;
+            } catch (Updates.Midway midway) {
+                Updates.await(strand, midway.frame);
             }
-            if (draft.whole) {
-                cell.lastWholeSave = cell.savesBegun;
+        }
+    }
+
+    private void saveOnce(Strand strand, Cell cell, Kind kind) {
+        strand.await(() -> Snapshots.claim(strand, cell));
+        boolean written = false;
+        try {
+            byte[] state = encode(strand, cell, kind);
+            Snapshots.thaw(cell);
+            if (!Arrays.equals(state, cell.state())) {
+                write(strand, cell, state);
             }
-            if (cell.holder == strand) {
+            written = true;
+            if (kind == release && cell.holder == strand) {
                 cell.heldTouched = 0; // before the next saver looks, or it would leave these fields to this release
             }
         } finally {
-            try (var _ = site.loop.lock()) {
-                Snapshots.unclaim(cell);
+            if (cell.covering) {
+                uncover(cell, written);
             }
+            Snapshots.finish(cell);
+        }
+    }
+
+    private static byte[] encode(Strand strand, Cell cell, Kind kind) {
+        try {
+            return kind.encode(strand, cell);
+        } catch (Updates.Midway midway) {
+            throw midway;
+        } catch (RuntimeException | Error e) {
+            strand.checkAlive();
+            kind.refused(strand, cell);
+            throw e;
         }
     }
 

@@ -48,7 +48,7 @@ final class Site implements Messenger {
     final Calls calls = new Calls(this);
     final Operations operations = new Operations(this);
     final Monitors monitors = new Monitors(this);
-    final Saves saves = new Saves(this);
+    final Saves saves;
     final Interrupts interrupts;
     final Fence fence = new Fence(this);
     final Rollbacks rollbacks = new Rollbacks(this);
@@ -83,6 +83,7 @@ final class Site implements Messenger {
         this.shards = shards;
         this.app = runtime.application();
         this.self = membership.self();
+        this.saves = new Saves(this, new Watches(loop, app));
         this.origin = new Origin(this);
         this.meters = new Meters(this);
         this.interrupts = new Interrupts(self, view(), loop, this, strands, meters::interrupted);

@@ -1,23 +1,39 @@
 package dev.weft.thread;
 
 import dev.weft.loop.Attention;
-import dev.weft.loop.Loop;
-import java.util.ConcurrentModificationException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
- * Reads and restores an object's whole state while no other thread runs in it.
+ * Lets one thread, the saver, read or restore an object's state while no other thread changes it.
+ *
+ * <pre>
+ * claim   it is the only saver. A thread that comes into the object now, or onto a carrier, keeps out by itself.
+ * freeze  each thread that was running there has stopped at a poll or at the {@link Barrier}, or is blocked. One that
+ *         wakes must pass the barrier before it can change anything. There is no limit on this wait.
+ * thaw    they go on, while the saver writes.
+ * finish  the next saver may claim.
+ * </pre>
  *
  * <p>A release comes after its frame, so a saver's innermost frame may be in another object. It does not run there until
  * it has finished, and waits for nothing there. Otherwise two savers, each inside the other's object, would wait for ever.
  */
 final class Snapshots {
-    /** How long to wait for a thread that is in library code, which has no polls. */
-    private static final long FREEZE_NANOS = 50 * Limits.MILLI;
+    /** A thread that has not stopped after this many yields is in a long call of the JDK's. */
+    private static final int YIELDS = 200;
 
-    private static final int TRIES = 3;
+    /** A thread that waits for input or output counts as runnable. */
+    private static final Predicate<StackTraceElement[]> IN_SYSTEM_CALL = stack -> stack.length > 0
+            && stack[0].isNativeMethod()
+            && stack[0].getClassName().matches("(sun\\.nio|java\\.io|java\\.net)\\..*");
+
+    private static final Predicate<StackTraceElement[]> COMPUTING = IN_SYSTEM_CALL.or(
+            stack -> stack.length > 0
+                    && stack[0].getClassName()
+                            .matches(
+                                    "java\\.(math\\.|util\\.(regex\\.|zip\\.|DualPivotQuicksort)).*|(com\\.)?sun\\.(security|crypto).*"));
 
     private Snapshots() {}
 
@@ -28,75 +44,101 @@ final class Snapshots {
         }
         cell.saver = strand;
         cell.frozenBy = strand;
+        strand.snapshots++;
         countIfElsewhere(strand, cell, 1);
         return true;
     }
 
-    static void unclaim(Cell cell) {
-        countIfElsewhere(Objects.requireNonNull(cell.saver), cell, -1);
-        cell.saver = null;
+    /** May be called again, also after a thaw. */
+    static void freeze(Strand saver, Cell cell) {
+        freeze(saver, cell, IN_SYSTEM_CALL);
+    }
+
+    /** For a look at which objects the state has. It need not wait for a computation that cannot move one. */
+    static void freezeReferences(Strand saver, Cell cell) {
+        freeze(saver, cell, COMPUTING);
+    }
+
+    private static void freeze(Strand saver, Cell cell, Predicate<StackTraceElement[]> harmless) {
+        if (cell.frozenBy == null) {
+            try (var _ = saver.site.loop.lock()) {
+                cell.frozenBy = saver;
+            }
+        }
+        // Read without the lock: a strand that turns active after the claim keeps out by itself.
+        Strand first = cell.active;
+        if (first != null && (first != saver || saver.nextActive != null)) {
+            stopOthers(saver, cell, harmless);
+        }
+    }
+
+    private static void stopOthers(Strand saver, Cell cell, Predicate<StackTraceElement[]> harmless) {
+        List<Strand> others = new ArrayList<>();
+        List<Thread> threads = new ArrayList<>();
+        try (var _ = saver.site.loop.lock()) {
+            for (Strand other = cell.active; other != null; other = other.nextActive) {
+                // The scheduler keeps a thread of its own off the carriers.
+                if (other != saver && (other.mounted || isOrdinary(other))) {
+                    others.add(other);
+                    threads.add(Objects.requireNonNull(other.thread));
+                }
+            }
+        }
+        if (cell.stopping == null && !threads.isEmpty()) {
+            cell.stopping = threads;
+            threads.forEach(Barrier::arm);
+            Attention.raise();
+        }
+        for (int i = 0; i < others.size(); i++) {
+            for (int tries = 0; isRunning(others.get(i), threads.get(i), cell); tries++) {
+                if (tries < YIELDS) {
+                    Thread.yield();
+                } else if (harmless.test(threads.get(i).getStackTrace())) {
+                    break;
+                } else {
+                    saver.pause(Limits.MILLI);
+                }
+            }
+        }
+    }
+
+    private static boolean isRunning(Strand strand, Thread thread, Cell cell) {
+        return strand.activeIn == cell
+                && !strand.keptOut
+                && (strand.mounted || isOrdinary(strand))
+                && thread.getState() == Thread.State.RUNNABLE;
+    }
+
+    private static boolean isOrdinary(Strand strand) {
+        return strand.life != null && strand.life.ordinary;
+    }
+
+    static void thaw(Cell cell) {
         cell.frozenBy = null;
-        cell.wakeSleepers();
+        List<Thread> stopped = cell.stopping;
+        if (stopped != null) {
+            cell.stopping = null;
+            stopped.forEach(Barrier::disarm);
+            Attention.lower();
+        }
+    }
+
+    /** Takes the lock. */
+    static void finish(Cell cell) {
+        Strand saver = Objects.requireNonNull(cell.saver);
+        thaw(cell);
+        try (var _ = saver.site.loop.lock()) {
+            countIfElsewhere(saver, cell, -1);
+            saver.snapshots--;
+            cell.saver = null;
+            cell.wakeSleepers();
+        }
     }
 
     private static void countIfElsewhere(Strand saver, Cell cell, int change) {
         if (saver.frame != null && saver.frame.cell != cell) {
             saver.frame.savesElsewhere += change;
             saver.updateActivity();
-        }
-    }
-
-    /** Runs the work, for the saver, once every other thread in the object is off its carrier. */
-    static <T> T frozen(Strand strand, Cell cell, Supplier<T> work) {
-        strand.snapshots++;
-        try {
-            return whenAlone(strand, cell, work);
-        } finally {
-            strand.snapshots--;
-        }
-    }
-
-    private static <T> T whenAlone(Strand strand, Cell cell, Supplier<T> work) {
-        // Read without the lock: a strand that turns active after the claim keeps out by itself.
-        Strand first = cell.active;
-        if (first == null || (first == strand && strand.nextActive == null)) {
-            return work.get();
-        }
-        Loop loop = strand.site.loop;
-        long deadline = loop.nanoTime() + FREEZE_NANOS;
-        Attention.raise();
-        try {
-            while (isAnother(strand, cell, other -> other.mounted) && loop.nanoTime() - deadline < 0) {
-                Thread.yield();
-            }
-            for (int tries = 1; ; tries++) {
-                try {
-                    return work.get();
-                } catch (ConcurrentModificationException e) {
-                    if (tries == TRIES) {
-                        throw e;
-                    }
-                    Thread.yield(); // a thread that is not on our scheduler stops only at its next poll
-                }
-            }
-        } finally {
-            Attention.lower();
-        }
-    }
-
-    /** For the saver. Only the runtime's own threads tell when they run. */
-    static boolean anotherMayRun(Strand strand, Cell cell) {
-        return isAnother(strand, cell, other -> other.mounted || other.mounts == 0);
-    }
-
-    private static boolean isAnother(Strand strand, Cell cell, Predicate<Strand> test) {
-        try (var _ = strand.site.loop.lock()) {
-            for (Strand other = cell.active; other != null; other = other.nextActive) {
-                if (other != strand && test.test(other)) {
-                    return true;
-                }
-            }
-            return false;
         }
     }
 }

@@ -182,8 +182,8 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
 
     volatile boolean mounted;
 
-    /** How often it has come onto a carrier; see {@link Overlap}. Published by {@link #mounted}. */
-    int mounts;
+    /** Its thread waits in {@link #keepOut}. */
+    volatile boolean keptOut;
 
     private boolean blocked;
 
@@ -247,10 +247,19 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         return done;
     }
 
-    private void keepOut() {
+    /** Waits while another thread has frozen the object that this one runs in. Returns whether it had to. */
+    boolean keepOut() {
+        boolean waited = false;
+        // Publish, then look again: a freezer that has seen the flag must not find the thread running on.
         while (mustKeepOut()) {
-            Thread.yield();
+            keptOut = true;
+            do {
+                Thread.yield();
+            } while (mustKeepOut());
+            keptOut = false;
+            waited = true;
         }
+        return waited;
     }
 
     private boolean tryLocked(BooleanSupplier step, boolean alive) {
@@ -506,7 +515,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
 
     @Override
     public boolean tryMount() {
-        mounts++;
         // Publish, then look: the freezer does the same in the other order, so one of the two sees the other.
         mounted = true;
         if (mustKeepOut()) {

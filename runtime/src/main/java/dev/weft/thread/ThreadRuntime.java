@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
@@ -155,6 +154,7 @@ public final class ThreadRuntime implements Threads {
     /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
     Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
         if (op != Op.EXIT) {
+            TaskGroup.refuseIfUndone(ref);
             strand.site.saves.unlocked.calling(strand);
         }
         try {
@@ -201,37 +201,66 @@ public final class ThreadRuntime implements Threads {
     }
 
     @Override
-    public <T> T inside(Ref ref, Object body, Function<Frame, T> code) {
+    public @Nullable Frame visit(Ref ref, Object body) {
+        TaskGroup.refuseIfUndone(ref);
         Strand strand = strand();
         Site here = strand.site;
-        if (strand.frame != null) {
-            here.loans.awaitStamp(strand, strand.frame.cell);
+        here.saves.unlocked.calling(strand);
+        Frame frame = null;
+        Cell cell = null;
+        try {
+            if (strand.frame != null) {
+                here.loans.awaitStamp(strand, strand.frame.cell);
+            }
+            cell = use(strand, ref, body);
+            if (cell != null) {
+                frame = here.operations.begin(strand, cell);
+                frame.visiting = true;
+            }
+            return frame;
+        } finally {
+            if (frame == null) {
+                comeBack(strand, cell);
+            }
         }
-        Cell cell;
+    }
+
+    private @Nullable Cell use(Strand strand, Ref ref, Object body) {
         try (var _ = loop.lock()) {
             strand.checkAlive();
-            cell = here.cells.get(ref);
+            Cell cell = strand.site.cells.get(ref);
             if (cell == null || cell.discarded || cell.body != body) {
-                throw new RefusedError("A lambda or inner object of " + ref + " ran after the object had moved or left"
-                        + " the heap. Let such code call the object's methods through Weft.get instead.");
+                return null;
             }
-            here.cells.use(cell);
+            strand.site.cells.use(cell);
+            return cell;
         }
+    }
+
+    @Override
+    public void leave(Frame visit) {
+        Strand strand = visit.strand;
         try {
-            return here.operations.inFrame(strand, cell, frame -> {
-                frame.visiting = true;
-                return code.apply(frame);
-            });
+            strand.site.operations.end(visit);
+            strand.site.loans.awaitStamp(strand, visit.cell);
         } finally {
-            try {
-                here.loans.awaitStamp(strand, cell);
-            } finally {
-                try (var _ = loop.lock()) {
-                    here.cells.leave(cell);
-                }
-            }
-            strand.resume();
+            comeBack(strand, visit.cell);
         }
+    }
+
+    private void comeBack(Strand strand, @Nullable Cell from) {
+        if (from != null) {
+            try (var _ = loop.lock()) {
+                strand.site.cells.leave(from);
+            }
+        }
+        strand.site.saves.unlocked.resumed(strand);
+        strand.resume();
+    }
+
+    @Override
+    public List<TaskGroup> groupsForTask(boolean joinsConstructor) {
+        return TaskGroup.forNewTask(strands.get(), joinsConstructor);
     }
 
     @Override
@@ -274,7 +303,6 @@ public final class ThreadRuntime implements Threads {
         Frame frame = frame();
         if (frame != null) {
             CurrentStrand.step(frame.strand);
-            frame.strand.site.saves.unlocked.locking(frame.strand);
         }
     }
 
@@ -288,37 +316,6 @@ public final class ThreadRuntime implements Threads {
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(strand.death).thrown = false; // let it unlock; its next poll or call throws
             }
-        }
-    }
-
-    @Override
-    public void pausing() {
-        Strand strand = strands.get();
-        if (strand != null) {
-            strand.site.saves.unlocked.pausing(strand);
-        }
-    }
-
-    @Override
-    public void paused() {
-        poll();
-        Strand strand = strands.get();
-        if (strand != null) {
-            strand.site.saves.unlocked.woke(strand);
-        }
-    }
-
-    @Override
-    public void changedEarlier(Frame frame, long fields) {
-        frame.strand.site.saves.unlocked.changedEarlier(frame, fields);
-    }
-
-    @Override
-    public boolean isAtRest(Ref ref) {
-        try (var _ = loop.lock()) {
-            Site site = current.get();
-            Cell cell = site == null ? null : site.cells.get(ref);
-            return cell != null && cell.users == 0; // an unsaved record counts as a use
         }
     }
 

@@ -26,10 +26,19 @@ public interface Threads {
     byte[] call(Ref target, byte[] request);
 
     /**
-     * Runs the code in a new frame on this very body, copying nothing: for a lambda or inner object of the body that
-     * another thread runs. Refused if the body is no longer the object's live one here.
+     * Puts the thread into a new frame on this very body: for a task, lambda or inner object of the body. Null if the
+     * body is no longer the object's live one here.
      */
-    <T> T inside(Ref ref, Object body, Function<Frame, T> code);
+    @Nullable
+    Frame visit(Ref ref, Object body);
+
+    /** Ends the innermost frame, which {@link #visit} gave, as a call's return would. */
+    void leave(Frame visit);
+
+    /** The holds, and perhaps the construction, that a task belongs to if the thread starts it now. */
+    default List<TaskGroup> groupsForTask(boolean joinsConstructor) {
+        return List.of();
+    }
 
     /** Takes the object's monitor, wherever it lives. Enters and exits nest. */
     void enter(Ref ref);
@@ -54,24 +63,6 @@ public interface Threads {
 
     /** Saves the innermost frame's writes now, as its return would: for the release of a lock that is not a monitor. */
     void checkpoint();
-
-    /** Comes before a call that may block in the JDK. */
-    default void pausing() {}
-
-    /** Comes after that call, and includes a {@link #poll}. */
-    default void paused() {
-        poll();
-    }
-
-    /** Has the frame's return save what was changed in these fields before the frame began. */
-    default void changedEarlier(Frame frame, long fields) {
-        frame.alias(fields);
-    }
-
-    /** Whether nobody is in the object here, and all that was written to it is saved. Does not wait. */
-    default boolean isAtRest(Ref ref) {
-        return false;
-    }
 
     /** Keeps the calling Java thread as this logical thread's own here between calls, while the count is above 0. */
     void pin(int change);

@@ -1,12 +1,13 @@
 package dev.weft.thread;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
- * Puts an object's last saved state back into its body, but for what living threads are writing. A thread fails if it
- * may still refer to a part that is replaced, or may have an unsaved change in a field that is put back.
+ * Takes fields of an object back to its last save. A thread fails if it may have an unsaved change in one of them, and
+ * its other changes go too. So does one that may still refer to a part that is replaced. A living holder's fields stay.
  */
 final class Undoing {
     private final Site site;
@@ -17,7 +18,7 @@ final class Undoing {
 
     /**
      * For a thread of the runtime's own. The action runs first, under the lock, with no save under way. The fields are
-     * asked for once no other thread runs in the object.
+     * asked for once no other thread runs in the object. If the janitor has the monitor, they are those of that hold.
      */
     void rollBack(Strand janitor, Cell cell, LongSupplier fields, Runnable first) {
         janitor.await(() -> {
@@ -28,31 +29,49 @@ final class Undoing {
             return false;
         });
         try {
-            restore(janitor, cell, fields);
+            if (cell.holder == janitor) {
+                undoHold(janitor, cell);
+            } else {
+                restore(janitor, cell, changes -> changes.diff.sharing(fields.getAsLong()));
+            }
         } finally {
-            try (var _ = site.loop.lock()) {
-                Snapshots.unclaim(cell);
+            Snapshots.finish(cell);
+        }
+    }
+
+    /** For the holder or the constructor's thread, which is the cell's saver and is spared. */
+    void undoHold(Strand saver, Cell cell) {
+        cell.holdIsVoid = cell.holder == saver;
+        restore(saver, cell, Changes::ofHolder);
+        try (var _ = site.loop.lock()) {
+            stopTasks(cell);
+            if (cell.holder == saver) {
+                cell.heldTouched = 0;
+                cell.sharedHold = null;
+                cell.holdIsVoid = false;
             }
         }
     }
 
-    /** For the cell's saver, which is spared. */
-    void restore(Strand saver, Cell cell, LongSupplier fields) {
+    /** For a call whose save was refused. It is the cell's saver, and is spared. */
+    void undoCall(Frame frame) {
+        restore(
+                frame.strand,
+                frame.cell,
+                changes -> changes.diff.sharing(changes.of(frame).all()));
+    }
+
+    private void restore(Strand saver, Cell cell, ToLongFunction<Changes> fields) {
         Object body = cell.body;
         byte[] state = cell.state();
         if (body == null || state == null) {
             return;
         }
         try {
-            Snapshots.frozen(saver, cell, () -> {
-                long undone = site.app.sharing(body, state, fields.getAsLong()) & ~keptFor(cell, saver);
-                if (site.app.hasCaches(body) && site.app.differing(body, state, undone) != 0) {
-                    giveUp(cell, saver);
-                } else {
-                    putBack(saver, cell, body, state, undone);
-                }
-                return cell;
-            });
+            while (!tryToRestore(saver, cell, body, state, fields)) {
+                Snapshots.thaw(cell);
+                saver.pause(Limits.MILLI);
+            }
         } catch (RuntimeException | Error e) {
             try (var _ = site.loop.lock()) {
                 site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
@@ -60,35 +79,91 @@ final class Undoing {
         }
     }
 
-    private void putBack(Strand saver, Cell cell, Object body, byte[] state, long undone) {
-        // A thread that could not be stopped may change a field between the comparing and the putting back.
-        long overwritten = Snapshots.anotherMayRun(saver, cell)
-                ? undone
-                : site.app.differing(body, state, undone & cell.ofLiving(site, saver, Undoing::pending));
-        long concurrent = undone & site.app.fieldsWithConcurrentParts(body);
+    /** False if threads that it has failed must first leave their updates. */
+    private boolean tryToRestore(Strand saver, Cell cell, Object body, byte[] state, ToLongFunction<Changes> fields) {
+        Snapshots.freeze(saver, cell);
+        if (Updates.anyLocksItsContainer(cell)) {
+            return !failAll(saver, Updates.of(cell));
+        }
+        Changes changes = new Changes(cell, site.app.compare(body, state));
+        boolean holdGoes = cell.holder == saver;
+        long kept = holdGoes || cell.holder == null || cell.holder.death != null ? 0 : changes.ofHolder();
+        List<Frame> losers = new ArrayList<>();
+        long undone = withLosers(saver, changes, fields.applyAsLong(changes) & ~kept, kept, losers);
+        List<Frame> updaters = Updates.of(cell).stream()
+                .filter(frame ->
+                        (changes.diff.fieldsWith(Updates.containers(frame, false), 0, Saves.ALL) & undone) != 0)
+                .toList();
+        failAll(saver, losers);
+        if (failAll(saver, updaters)) {
+            return false;
+        }
+        if (holdGoes) {
+            try (var _ = site.loop.lock()) {
+                stopTasks(cell);
+            }
+        }
+        if (site.app.hasCaches(body) && changes.diff.differing(undone) != 0) {
+            giveUp(cell, saver);
+            return true;
+        }
         long replaced = site.app.restore(body, state, ~undone);
-        Overlap.disturb(site, cell, undone);
         try (var _ = site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                // Another thread may have taken the change back before it was saved; see Drafter.
-                long hidden = frame.handled & ((isBlockedInTheJdk(frame) ? 0 : concurrent) | (undone & frame.unsure()));
-                long erased = pending(frame) & (overwritten | hidden);
-                if (frame.strand != saver && (((frame.touched() | frame.glanced) & replaced) | erased) != 0) {
-                    site.fence.kill(frame.strand, "it was inside " + cell.ref + " when other writes there were undone");
+            failAll(
+                    saver,
+                    cell.frames().stream()
+                            .filter(frame -> ((frame.touched() | frame.glanced) & replaced) != 0)
+                            .toList());
+        }
+        return true;
+    }
+
+    /** Adds the calls that have a change in those fields to the list, and returns the fields with their other ones. */
+    private static long withLosers(Strand saver, Changes changes, long fields, long kept, List<Frame> losers) {
+        List<Frame> calls = changes.calls().stream()
+                .filter(frame -> frame.strand != saver && frame.strand.death == null)
+                .toList();
+        long[] unsaved = calls.stream()
+                .mapToLong(frame -> changes.diff.sharing(changes.of(frame).all() | changes.underWay(frame)))
+                .toArray();
+        long undone = fields;
+        for (int i = 0; i < unsaved.length; i++) {
+            if ((unsaved[i] & undone) != 0) {
+                losers.add(calls.get(i));
+                undone |= unsaved[i] & ~kept;
+                unsaved[i] = 0;
+                i = -1;
+            }
+        }
+        return undone;
+    }
+
+    /** Returns whether any of the frames is another thread's. */
+    private boolean failAll(Strand saver, List<Frame> frames) {
+        boolean any = false;
+        try (var _ = site.loop.lock()) {
+            for (Frame frame : frames) {
+                if (frame.strand != saver) {
+                    any = true;
+                    site.fence.kill(frame.strand, "it was inside " + frame.cell.ref + " when writes there were undone");
                 }
             }
         }
+        return any;
     }
 
-    /** What it waits for there, such as room in a queue, has yet to happen. But a queue takes a lock after its change. */
-    private static boolean isBlockedInTheJdk(Frame frame) {
-        Thread thread = frame.strand.thread;
-        if (!frame.blocking || frame.strand.activeIn != frame.cell || thread == null) {
-            return false;
+    /** Under the lock. A task that runs on meets the barrier, which refuses its changes. */
+    private void stopTasks(Cell cell) {
+        TaskGroup group = cell.tasks;
+        if (group != null) {
+            TaskGroup.end(cell, TaskGroup.State.UNDONE);
+            for (Frame frame : cell.frames()) {
+                if (frame.group == group) {
+                    Watches.begin(frame);
+                    site.fence.kill(frame.strand, "it was a task of a hold of " + cell.ref + " that was undone");
+                }
+            }
         }
-        Object blocker = LockSupport.getBlocker(thread);
-        return thread.getState() != Thread.State.RUNNABLE
-                && (blocker == null || blocker.getClass().getEnclosingClass() != ReentrantLock.class);
     }
 
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
@@ -101,27 +176,6 @@ final class Undoing {
                             occupant, "writes to " + cell.ref + " were undone, and its transient fields start again");
                 }
             }
-        }
-    }
-
-    /** The fields whose contents the frame may have changed without the monitor, and that it has yet to save. */
-    private static long pending(Frame frame) {
-        return frame.cell.holder == frame.strand ? 0 : frame.changed() | frame.unsure() | pendingByAlias(frame);
-    }
-
-    /** Those that it may have changed through a local variable from before its last save. */
-    private static long pendingByAlias(Frame frame) {
-        if (frame.strand.activeIn == frame.cell) {
-            return frame.aliased;
-        }
-        return frame.paused ? 0 : frame.strand.awaited != null ? frame.aliased & frame.handled : frame.aliased;
-    }
-
-    private long keptFor(Cell cell, Strand saver) {
-        try (var _ = site.loop.lock()) {
-            long kept = cell.ofLiving(
-                    site, saver, frame -> frame.written | (frame.strand == cell.holder ? frame.marked() : 0));
-            return cell.holder == null || cell.holder == saver ? kept : kept | cell.heldTouched;
         }
     }
 }

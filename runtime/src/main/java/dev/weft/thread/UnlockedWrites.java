@@ -1,120 +1,147 @@
 package dev.weft.thread;
 
 import dev.weft.RefusedError;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a call saves what it writes without the object's monitor; {@link Drafter} decides what.
+ * Saves what a call writes without the object's monitor: before it returns, uses another object or leaves a private lock.
+ * The rule and its argument are in {@code docs/internals/unlocked-writes.md}.
  *
- * <p>Invariant: whenever a frame notes the state, pauses or returns, each of its changes is saved or is in a field of
- * {@link Overlap#unsure}. An undoing of such a field fails the thread, and the call returns only once none is left. Its
- * wait for the holder's release has a limit, since the holder may be waiting for this very call.
+ * <p>Invariant: when a holder begins to run, the changes that calls made before are saved, or those calls are not
+ * watched, so that their marks count.
  */
 final class UnlockedWrites {
-    private static final long PATIENCE_NANOS = 1_000 * Limits.MILLI;
-
     private final Site site;
     private final Saves saves;
-    private final Drafter drafter;
 
     UnlockedWrites(Site site, Saves saves) {
         this.site = site;
         this.saves = saves;
-        this.drafter = new Drafter(site);
     }
 
-    /** The frame begins, or goes on after a pause. Beside unreleased writes, it notes the state. */
+    /** The frame begins, or goes on after a pause or a release. */
     void entered(Frame frame) {
-        note(frame, false);
-    }
-
-    /** What has blocked may itself have changed a concurrent part, as a queue's take does. */
-    private void note(Frame frame, boolean hasBlocked) {
         Cell cell = frame.cell;
-        if (cell.holder == null || cell.holder == frame.strand || !maySave(frame) || frame.unreleased() == 0) {
+        Strand holder = cell.holder;
+        if (holder == null || (holder == frame.strand && cell.sharedHold == null)) {
             return;
         }
-        Overlap overlap = frame.overlap();
-        frame.strand.await(() -> Snapshots.claim(frame.strand, cell));
-        try {
-            Snapshots.frozen(frame.strand, cell, () -> {
-                if (hasBlocked && frame.marked() != 0) {
-                    changedEarlier(frame, frame.marked() & site.app.fieldsWithConcurrentParts(frame.body()));
-                }
-                overlap.note(cell, ifPossible(() -> site.app.note(frame.body(), Objects.requireNonNull(cell.state()))));
-                return overlap;
-            });
-        } finally {
-            try (var _ = site.loop.lock()) {
-                Snapshots.unclaim(cell);
+        try (var _ = site.loop.lock()) {
+            boolean exact = cell.sharedHold != null && cell.sharedHold.log != null;
+            if (frame.isInHold() ? exact : cell.holder != null && !frame.unsaved) {
+                Watches.begin(frame);
             }
         }
+    }
+
+    /** The strand has taken the monitor, and has run no code under it yet. */
+    void holding(Strand holder, Cell cell) {
+        Strand first = cell.active;
+        if ((cell.unsavedFrames > 0 || (first != null && (first != holder || holder.nextActive != null)))
+                && cell.maySave(holder)
+                && hasOtherCalls(holder, cell)) {
+            try {
+                saves.save(holder, cell, new BeforeHold());
+            } catch (RefusedError | RuntimeException e) {
+                // Whoever made the state unsavable may put it right, or else is refused. The calls stay unwatched.
+            }
+        }
+    }
+
+    private boolean hasOtherCalls(Strand holder, Cell cell) {
+        try (var _ = site.loop.lock()) {
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (frame.strand != holder && (frame.unsaved || (!frame.paused && !isClean(frame)))) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private static boolean isClean(Frame frame) {
+        ChangeLog log = frame.log;
+        return log != null && log.isEmpty() && (frame.owed | frame.saving) == 0;
+    }
+
+    /** Saves the changes of the calls that are under way, so that a watch of them can begin. */
+    private final class BeforeHold implements Saves.Kind {
+        @Override
+        public byte[] encode(Strand holder, Cell cell) {
+            Snapshots.freeze(holder, cell);
+            List<Frame> calls;
+            try (var _ = site.loop.lock()) {
+                calls = cell.frames().stream()
+                        .filter(frame -> frame.strand != holder)
+                        .toList();
+            }
+            boolean changed = calls.stream()
+                    .anyMatch(frame -> frame.unsaved || (!frame.paused && !isClean(frame) && frame.touched() != 0));
+            byte[] state = changed ? saves.whole(holder, cell) : Objects.requireNonNull(cell.state());
+            try (var _ = site.loop.lock()) {
+                calls = calls.stream().filter(cell::hasFrame).toList();
+                Saves.cover(cell, changed ? calls : List.of());
+                for (Frame frame : calls) {
+                    if (!frame.paused && frame == frame.strand.frame) {
+                        cell.setUnsaved(frame, false);
+                        Watches.begin(frame);
+                    }
+                }
+            }
+            return state;
+        }
+
+        @Override
+        public void refused(Strand holder, Cell cell) {}
     }
 
     /** The thread is about to use another object. That is no release, but a failure there must not undo a write. */
     void calling(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
-            if ((frame.written | frame.changed()) != 0) {
-                save(frame, 0);
-            } else {
-                pause(frame);
-            }
+        if (frame != null && !frame.paused) {
+            pause(frame, frame.fresh() != 0);
         }
-        if (frame != null) {
+    }
+
+    /** Takes the monitor of the frame's own object. If nobody has it, the frame's changes become part of the hold. */
+    void enterOwn(Frame frame) {
+        try {
+            pause(frame, false);
+            site.monitors.enter(frame.strand, frame.cell);
+        } finally {
+            resumed(frame.strand);
+        }
+    }
+
+    /** A frame with only old marks has seldom changed anything, so it leaves its save to the next holder, if any. */
+    private void pause(Frame frame, boolean savesNow) {
+        Cell cell = frame.cell;
+        if (frame.log == null && frame.update == null && (cell.holder == frame.strand || frame.touched() == 0)) {
+            frame.paused = true;
+            return;
+        }
+        boolean saved = frame.isInHold();
+        if (!saved && !Updates.isMidway(frame) && (savesNow || cell.holder != null)) {
+            save(frame);
+            saved = true;
+        }
+        try (var _ = site.loop.lock()) {
+            boolean clean = frame.log != null ? isClean(frame) : saved || frame.touched() == 0;
+            if (!frame.isUndone()) {
+                Watches.end(frame);
+            }
+            cell.setUnsaved(frame, !frame.isInHold() && (!clean || frame.owed != 0));
+            cell.pausedInUpdates += frame.update == null ? 0 : 1;
             frame.paused = true;
         }
     }
 
-    /** The thread is about to make a call of the JDK's that may block. */
-    void pausing(Strand strand) {
-        Frame frame = strand.frame;
-        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
-            pause(frame);
-            frame.blocking = true;
-        }
-    }
-
-    /** Leaves the save to the next holder if there is none, but not an assignment, which no undoing puts back. */
-    private void pause(Frame frame) {
-        Strand strand = frame.strand;
-        if (strand.death != null) {
-            return;
-        }
-        Cell cell = frame.cell;
-        try (var _ = site.loop.lock()) {
-            if (cell.holder == null && !cell.hasWaiters() && frame.written == 0) {
-                cell.saveBeforeHold = true;
-                frame.leaveSave();
-                return;
-            }
-        }
-        if (maySave(frame) && saveIfPossible(strand, cell, body -> drafter.draft(frame, body, 0))) {
-            frame.markSaved();
-        } else {
-            frame.leaveSave();
-        }
-    }
-
-    /** Makes the save that paused frames have left, for a new holder that has run no code yet. */
-    void saveForPaused(Strand holder, Cell cell) {
-        cell.saveBeforeHold = false;
-        if (cell.body != null && maySave(holder, cell)) {
-            saveIfPossible(holder, cell, body -> new Saves.Draft(site.app.save(body), true));
-        }
-    }
-
-    private boolean saveIfPossible(Strand strand, Cell cell, Function<Object, Saves.Draft> encoder) {
-        boolean[] possible = {false};
-        saves.save(strand, cell, body -> {
-            Saves.Draft draft = ifPossible(() -> encoder.apply(body));
-            possible[0] = draft != null;
-            return draft != null ? draft : new Saves.Draft(Objects.requireNonNull(cell.state()), false);
-        });
-        return possible[0];
+    /** The innermost frame has left its own object's monitor. */
+    void released(Strand strand) {
+        entered(Objects.requireNonNull(strand.frame));
     }
 
     /** Follows {@link #calling}. */
@@ -123,163 +150,178 @@ final class UnlockedWrites {
         if (frame == null) {
             return;
         }
-        frame.paused = false;
-        if (frame.cell.holder != null && strand.death == null && !isExact(frame)) {
-            entered(frame);
-        }
-    }
-
-    /** Follows {@link #pausing}. */
-    void woke(Strand strand) {
-        Frame frame = strand.frame;
-        if (frame == null) {
-            return;
-        }
-        frame.blocking = false;
-        if (strand.death == null && !isExact(frame)) {
-            note(frame, true);
-        }
-    }
-
-    /** The frame answers for changes to these fields that were made before it noted the state. */
-    void changedEarlier(Frame frame, long fields) {
-        if (fields != 0) {
-            frame.alias(fields);
-            frame.overlap().setUnsure(frame.cell, frame.unsure() | fields, 0);
-        }
-    }
-
-    /** Takes the monitor of the frame's own object. Changes that can be told from the holder's are saved first. */
-    void enterOwn(Frame frame) {
-        frame.unguarded |= frame.reached;
-        try {
-            if (isExact(frame) && frame.touched() != 0) {
-                save(frame, 0);
-                frame.paused = true;
+        if (frame.paused && frame.update != null) {
+            try (var _ = site.loop.lock()) {
+                frame.cell.pausedInUpdates--;
             }
-            site.monitors.enter(frame.strand, frame.cell);
-        } finally {
-            frame.paused = false;
         }
-    }
-
-    /** The thread is about to take a private lock. A fresh note tells what it changes under that from the holder's. */
-    void locking(Strand strand) {
-        Frame frame = strand.frame;
-        if (frame != null && frame.aliased != 0 && strand.death == null && frame.unreleased() != 0 && !isExact(frame)) {
-            checkpoint(strand);
-        }
+        frame.paused = false;
+        entered(frame);
+        strand.keepOut();
     }
 
     /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
     void checkpoint(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && frame.touched() != 0 && frame.cell.holder != strand) {
-            save(frame, 0);
-            resumed(strand);
+        if (frame != null && !Updates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
+            save(frame);
         }
     }
 
     void returning(Frame frame) {
-        frame.takeBack();
-        if (frame.strand.death != null || frame.cell.holder == frame.strand || frame.touched() == 0) {
-            return;
+        if (frame.takesSteps) {
+            try (var _ = site.loop.lock()) {
+                frame.takesSteps = false;
+            }
         }
-        save(frame, 0);
-        if (frame.overlap != null && maySave(frame)) {
-            long lent = frame.hasTakenBack() ? frame.marked() : 0;
-            frame.aliased = frame.unsure(); // its code has ended
-            if (lent != 0) {
-                changedEarlier(frame, lent); // by its tasks, perhaps while it was paused
-                save(frame, 0);
-            }
-            if (frame.unsure() != 0) {
-                resolve(frame);
-            }
+        if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
+            save(frame);
         }
     }
 
-    private void resolve(Frame frame) {
-        long concurrent = site.app.concurrentFields(frame.body());
-        if (!frame.visiting || frame.unsureAndOwn() == 0 || frame.aliases != null || !mayHaveForked(frame.cell)) {
-            long deadline = deadline(frame.cell, !frame.visiting && (frame.unsureAndOwn() & ~concurrent) != 0);
-            while (frame.unsure() != 0 && awaitHolder(frame, deadline)) {
-                save(frame, 0); // the holder was undone, and has left this change alone
-            }
+    /** A step of a parallel stream, or a callback from an update, ends before the frame that it runs for. */
+    private boolean leavesSaveToCaller(Frame frame) {
+        Frame caller = frame.log == null ? frame.parent : null;
+        boolean isStep = caller != null;
+        for (Frame outer = frame.outer; outer != null && caller == null; outer = outer.outer) {
+            caller = outer.cell == frame.cell && Updates.isMidway(outer) ? outer : null;
         }
-        if (frame.unsure() == 0) {
-            return;
-        }
-        // Threads may use a concurrent collection at once, and the holder's own tasks any. A write there must not go.
-        save(frame, frame.unsure() & (concurrent | (frame.visiting ? frame.unsureAndOwn() : 0)));
-        long refused = frame.unsureAndOwn();
-        if (refused != 0) {
-            throw new RefusedError("A call on " + frame.cell.ref + " used " + site.app.fieldNames(frame.body(), refused)
-                    + " without the monitor while the monitor's holder was changing it, and the holder did not release"
-                    + " within 1 s. Any change that the call made there is saved or undone with the holder's. Make the"
-                    + " method synchronized, or use a concurrent collection.");
-        }
-    }
-
-    /** Calls that will not be refused share one limit for the whole hold. */
-    private long deadline(Cell cell, boolean ownLimit) {
-        try (var _ = site.loop.lock()) {
-            long now = site.loop.nanoTime();
-            if (cell.releaseAwaitedSinceNanos == 0 && cell.holder != null) {
-                cell.releaseAwaitedSinceNanos = now | 1;
-            }
-            return (ownLimit || cell.holder == null ? now : cell.releaseAwaitedSinceNanos) + PATIENCE_NANOS;
-        }
-    }
-
-    /** Waits for a whole save or the deadline, or else until the unreleased writes are gone. True only in that case. */
-    private boolean awaitHolder(Frame frame, long deadline) {
-        boolean[] gone = {false};
-        frame.strand.await(() -> {
-            gone[0] = frame.unreleased() == 0;
-            return frame.unsure() == 0 || gone[0] || frame.strand.wakeAt(deadline) || frame.cell.sleep(frame.strand);
-        });
-        return gone[0] && frame.unsure() != 0;
-    }
-
-    /** Whether the holder may be waiting for a lambda of its own, as in a parallel stream. */
-    private boolean mayHaveForked(Cell cell) {
-        try (var _ = site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand == cell.holder && frame.exposed) {
-                    return true;
-                }
-            }
+        if (caller == null) {
             return false;
         }
+        try (var _ = site.loop.lock()) {
+            if (isStep && !caller.takesSteps) {
+                return false;
+            }
+            caller.owed |= isClean(frame) ? 0 : frame.touched() | frame.saving;
+            frame.cell.setUnsaved(caller, caller.unsaved || caller.owed != 0);
+            return true;
+        }
     }
 
-    /** The fields in {@code asTheyAre} are saved whoever changed them. */
-    private void save(Frame frame, long asTheyAre) {
-        if (maySave(frame)) {
-            saves.save(frame.strand, frame.cell, body -> drafter.draft(frame, body, asTheyAre));
+    private void save(Frame frame) {
+        boolean clean = frame.log != null ? isClean(frame) : (frame.touched() | frame.saving) == 0;
+        if (!clean && frame.strand.death == null && frame.cell.maySave(frame)) {
+            saves.save(frame.strand, frame.cell, new WithoutMonitor(frame));
             frame.markSaved();
         }
     }
 
-    private static <T> @Nullable T ifPossible(Supplier<T> encoding) {
-        try {
-            return encoding.get();
-        } catch (RefusedError | RuntimeException e) {
-            return null; // whoever wrote that may put it right, or else is refused
+    /** The three cases of the rule. */
+    private final class WithoutMonitor implements Saves.Kind {
+        private final Frame frame;
+
+        WithoutMonitor(Frame frame) {
+            this.frame = frame;
         }
-    }
 
-    /** Not while the object is under construction or deleted, nor when called back from its own save or load. */
-    private static boolean maySave(Frame frame) {
-        return frame.body == frame.cell.body && maySave(frame.strand, frame.cell);
-    }
+        @Override
+        public byte[] encode(Strand saver, Cell cell) {
+            byte[] last = Objects.requireNonNull(cell.state());
+            if (isClean(frame)) {
+                return last; // the last saver took its changes along
+            }
+            Map<Integer, @Nullable Object> values = plainAssignments(cell);
+            if (values != null) {
+                Snapshots.thaw(cell);
+                byte[] state = site.app.compare(frame.body(), last).save(0, values);
+                cover(List.of(frame));
+                return state;
+            }
+            if (onlyRead(saver, cell, last)) {
+                cover(List.of(frame));
+                return last;
+            }
+            Snapshots.freeze(saver, cell);
+            long unreleased;
+            try (var _ = site.loop.lock()) {
+                unreleased = cell.unreleased();
+            }
+            return unreleased == 0 ? saves.whole(saver, cell) : besideHolder(cell, last);
+        }
 
-    private static boolean maySave(Strand strand, Cell cell) {
-        return cell.history != null && cell.saver != strand && !cell.loading;
-    }
+        /** Whether all that the call has changed lies outside the state. */
+        private boolean onlyRead(Strand saver, Cell cell, byte[] last) {
+            ChangeLog log = frame.log;
+            if (log == null || log.assigned() != 0 || log.isIncomplete() || frame.owed != 0) {
+                return false;
+            }
+            Snapshots.freezeReferences(saver, cell);
+            return site.app.compare(frame.body(), last).fieldsWith(log.targets(), 0, frame.touched()) == 0;
+        }
 
-    private static boolean isExact(Frame frame) {
-        return frame.overlap != null && frame.overlap.isExact(frame.cell);
+        /** What the call has assigned, if that is all that it did and saving it needs no look at the live state. */
+        private @Nullable Map<Integer, @Nullable Object> plainAssignments(Cell cell) {
+            ChangeLog log = frame.log;
+            if (log == null || !log.hasOnlyAssignments() || frame.owed != 0) {
+                return null;
+            }
+            long assigned = log.assigned();
+            try (var _ = site.loop.lock()) {
+                SharedHold hold = cell.sharedHold;
+                if (hold == null || hold.log != null || (assigned & frame.read & cell.unreleased()) != 0) {
+                    return null;
+                }
+                for (Frame other = cell.frames; other != null; other = other.next) {
+                    if (other != frame && !other.isInHold() && !isClean(other) && (other.touched() & assigned) != 0) {
+                        return null;
+                    }
+                }
+                Map<Integer, @Nullable Object> values = hold.valuesOf(assigned);
+                boolean plain = values.values().stream().allMatch(site.app::isPlain);
+                return plain && SharedHold.fieldsOf(values) == assigned ? values : null;
+            }
+        }
+
+        private byte[] besideHolder(Cell cell, byte[] last) {
+            Updates.requireReadable(cell);
+            Changes changes = new Changes(cell, site.app.compare(frame.body(), last));
+            Changes.Unsaved own = changes.ofCallAndNeighbours(frame);
+            if (own.all() == 0) {
+                cover(own.frames());
+                return last;
+            }
+            long contested = changes.ofHolder() & own.fields();
+            byte[] state;
+            if (contested == 0 && !own.buildsOnHolder()) {
+                Updates.requireWhole(cell, changes.diff, own.all());
+                state = changes.diff.save(own.fields(), own.values());
+                cover(own.frames());
+            } else {
+                state = withHolders(cell, contested != 0 ? contested : own.all());
+            }
+            changes.stopWatchingHolderUnless(
+                    changes.calls().stream().map(call -> call.log).anyMatch(log -> log != null && !log.isEmpty()));
+            return state;
+        }
+
+        private byte[] withHolders(Cell cell, long contested) {
+            Strand saver = frame.strand;
+            try (var _ = site.loop.lock()) {
+                if (cell.holder != null && (cell.holder.death != null || cell.holdIsVoid)) {
+                    site.fence.kill(saver, "it changed what a failed holder of " + cell.ref + " had changed");
+                } else if (cell.holder != null) {
+                    saver.deps = saver.deps.union(cell.holder.inherited); // as the holder's own save would
+                }
+            }
+            saver.checkAlive();
+            byte[] state = saves.whole(saver, cell);
+            site.app.savedWithHolder(frame.body(), contested);
+            try (var _ = site.loop.lock()) {
+                site.meters.savedWithHolder();
+            }
+            return state;
+        }
+
+        private void cover(List<Frame> frames) {
+            try (var _ = site.loop.lock()) {
+                Saves.cover(frame.cell, frames);
+            }
+        }
+
+        @Override
+        public void refused(Strand saver, Cell cell) {
+            saves.undoing.undoCall(frame);
+        }
     }
 }

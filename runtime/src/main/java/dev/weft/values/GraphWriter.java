@@ -5,7 +5,6 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,9 +34,6 @@ final class GraphWriter implements Roster {
     Out out;
     final Kinds kinds;
 
-    /** Leaves out what only caches. Such bytes can be compared, but not read. */
-    boolean skipsCaches;
-
     /** False to write {@link ValueConstants} and {@link Markers} as any other values. */
     boolean namesValues = true;
 
@@ -46,10 +42,6 @@ final class GraphWriter implements Roster {
     /** Records what is written. */
     @Nullable
     Tape tape;
-
-    /** What to write for these objects in place of what they hold. */
-    @Nullable
-    IdentityHashMap<Object, Shape> shapes;
 
     private int limit;
     private long end;
@@ -377,11 +369,7 @@ final class GraphWriter implements Roster {
     @Nullable
     Object[] writeHead(Object value, Kind kind) {
         int headAt = out.u8(0).size();
-        Shape given = shapes == null ? null : shapes.get(value);
-        if (given != null) {
-            out.raw(given.head(), 0, given.head().length);
-        }
-        @Nullable Object[] parts = given != null ? given.parts() : kind.write(value, this);
+        @Nullable Object[] parts = kind.write(value, this);
         setHeadLength(headAt);
         if (kind.hasIdentity) {
             out.varint(parts.length);

@@ -12,11 +12,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // compared only by matches
 record Image(byte @Nullable [] bytes, List<Object> objects) {
     static Image of(Kinds kinds, @Nullable Object value) {
-        return of(kinds, value, false);
-    }
-
-    static Image of(Kinds kinds, @Nullable Object value, boolean skipsCaches) {
-        return of(kinds, value, writer -> writer.skipsCaches = skipsCaches);
+        return of(kinds, value, _ -> {});
     }
 
     /** Without the names of {@link ValueConstants} and {@link Markers}. */

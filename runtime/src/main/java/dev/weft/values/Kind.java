@@ -20,9 +20,6 @@ abstract class Kind {
     /** Needs {@link #settle}. */
     static final int SETTLES = 2;
 
-    /** Made for use by many threads without a lock. */
-    static final int CONCURRENT = 4;
-
     /** {@link #fill} and {@link #settle} also work on an object that is in use, and replace what it holds. */
     static final int REFILLABLE = 8;
 

@@ -13,13 +13,10 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Objects that are written field by field: primitives in the head, references as parts, both in order of name. */
 final class ObjectKind extends Kind {
-    private static final Pattern CACHE = Pattern.compile("^(hash(Code)?$|cached|memoi[sz]ed|lazy)");
-
     final Class<?> type;
     final @Nullable Base base;
 
@@ -125,11 +122,9 @@ final class ObjectKind extends Kind {
             Class<?> type, Collection<Slot> slots, @Nullable Base base, Transients transients, Layout.Form form) {
         // An object without fields is there for its identity, like a lock.
         boolean immutable = base == null && (type.isRecord() || type.isHidden() || !slots.isEmpty());
-        boolean concurrent = JdkTypes.isConcurrent(type);
         for (Slot slot : slots) {
             int modifiers = slot.field.getModifiers();
             immutable &= Modifier.isFinal(modifiers);
-            concurrent |= Modifier.isVolatile(modifiers) || JdkTypes.isConcurrent(slot.field.getType());
         }
         boolean isBody = form == Layout.Form.BODY;
         // Filling an object again would leave in its transient fields what was undone.
@@ -137,7 +132,6 @@ final class ObjectKind extends Kind {
         boolean hooked = form == Layout.Form.OBJECT
                 && (transients.needHooks() || SerialHooks.of(type).resolves());
         return (immutable ? IMMUTABLE : 0)
-                | (concurrent ? CONCURRENT : 0)
                 | (refillable ? REFILLABLE : 0)
                 | (hooked ? HOOKED : 0)
                 | (transients.needWork() || (base != null && base.kind.is(SETTLES)) ? SETTLES : 0);
@@ -161,10 +155,6 @@ final class ObjectKind extends Kind {
         return keepsHashes;
     }
 
-    boolean hasCarried() {
-        return carried != null;
-    }
-
     synchronized CarriedFields carried() {
         CarriedFields some = carried;
         if (some == null) {
@@ -177,25 +167,12 @@ final class ObjectKind extends Kind {
     @Override
     @Nullable
     Object[] write(Object value, GraphWriter writer) {
-        if (writer.skipsCaches && base == null && !Internals.isJdk(type)) {
-            return slots.values().stream()
-                    .filter(slot -> !isCache(slot.field))
-                    .map(slot -> slot.get(value))
-                    .toArray();
-        }
         for (Slot slot : primitives) {
             // A copy works out its own hash, which may depend on the process. Nor is working it out a change.
             slot.primitive.write(writer.out, slot == hashCache ? 0 : slot.bits(value));
         }
         @Nullable Object[] parts = referencesOf(value);
         return base == null ? parts : base.write(value, parts, writer);
-    }
-
-    /** Immutable values of libraries, such as Guava's and protobuf's, fill such fields when they are read. */
-    private static boolean isCache(Field field) {
-        return !Modifier.isFinal(field.getModifiers())
-                && (Modifier.isTransient(field.getModifiers())
-                        || CACHE.matcher(field.getName()).find());
     }
 
     /** The values to write for {@link #references}. */

@@ -1,15 +1,12 @@
 package dev.weft.values;
 
+import dev.weft.model.StateDiff;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
-import java.util.Collections;
 import java.util.ConcurrentModificationException;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +27,6 @@ public final class ValueCodec implements Values {
     private static final int BYTES_PER_VALUE = 256;
 
     private final Kinds kinds;
-    private final Heap heap;
     private final Drafts drafts = new Drafts();
 
     private final Scratch scratch = new Scratch();
@@ -39,14 +35,6 @@ public final class ValueCodec implements Values {
     private final AtomicReference<@Nullable GraphWriter> spareWriter = new AtomicReference<>();
 
     private final AtomicReference<@Nullable GraphReader> spareReader = new AtomicReference<>();
-
-    private final ClassValue<Boolean> concurrent = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return JdkTypes.isConcurrent(type)
-                    || (kinds.isApplication(type) && kinds.of(type).is(Kind.CONCURRENT));
-        }
-    };
 
     private final ClassValue<List<BodyField>> bodyFields = new ClassValue<>() {
         @Override
@@ -59,7 +47,6 @@ public final class ValueCodec implements Values {
 
     public ValueCodec(ClassLoader loader, References references) {
         this.kinds = new Kinds(loader, references);
-        this.heap = new Heap(kinds);
     }
 
     @Override
@@ -99,24 +86,13 @@ public final class ValueCodec implements Values {
 
     @Override
     public byte[] save(Object body) {
-        return encode(body, true);
-    }
-
-    @Override
-    public byte[] peek(Object body) {
-        return encode(body, false);
-    }
-
-    private byte[] encode(Object body, boolean enrols) {
         ObjectKind kind = kinds.ofBody(body.getClass());
         Drafts.Entry entry = kind.hasBeenLarge ? drafts.take(body) : null;
         Revision.Draft revised = entry == null ? null : revise(entry);
         if (revised == null) {
-            return write(body, kind, entry, enrols);
+            return write(body, kind, entry);
         }
-        if (enrols) {
-            kinds.references.enrol(body, revised.state(), revised.tape());
-        }
+        kinds.references.enrol(body, revised.state(), revised.tape());
         return revised.state();
     }
 
@@ -142,7 +118,7 @@ public final class ValueCodec implements Values {
         return draft;
     }
 
-    private byte[] write(Object body, ObjectKind kind, Drafts.@Nullable Entry entry, boolean enrols) {
+    private byte[] write(Object body, ObjectKind kind, Drafts.@Nullable Entry entry) {
         for (int attempt = 1; ; attempt++) {
             Out out = scratch.take();
             GraphWriter writer = writer(out, MAX_STATE_BYTES, new Object[] {body});
@@ -157,9 +133,7 @@ public final class ValueCodec implements Values {
                         .refusal("cannot save " + body.getClass().getName());
             }
             byte[] state = scratch.finish(out);
-            if (enrols) {
-                kinds.references.enrol(body, state, writer.roster());
-            }
+            kinds.references.enrol(body, state, writer.roster());
             if (state.length >= LEAST_DRAFT_BYTES && entry != null) {
                 remember(entry, state, writer);
             } else if (state.length >= LEAST_DRAFT_BYTES) {
@@ -193,87 +167,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public byte[] saveFields(Object body, byte[] base, long fields) {
-        return save(new FieldState(kinds, bodyFields.get(body.getClass()), body, base).merge(fields));
-    }
-
-    @Override
-    public Object note(Object body, byte[] base) {
-        try {
-            return new PartialSave(kinds, body).note(kinds.references.roster(body, base));
-        } catch (Unfit e) {
-            throw e.refusal("cannot save " + body.getClass().getName());
-        }
-    }
-
-    @Override
-    public long changedSince(Object body, Object note, long fields) {
-        var before = (PartialSave.Note) note;
-        byte[] state = before.state();
-        long changed = state == null ? fields : differing(body, state, fields);
-        return before.written().isEmpty()
-                ? changed
-                : changed | (fields & fieldsLeadingTo(body, before.written()::containsKey));
-    }
-
-    @Override
-    public @Nullable Writes writesTo(Object note, Object target) {
-        return ((PartialSave.Note) note).writesTo(target);
-    }
-
-    @Override
-    public byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole) {
-        Roster roster = kinds.references.roster(body, base);
-        PartialSave save = new PartialSave(kinds, body);
-        var before = (PartialSave.Note) note;
-        GraphWriter writer;
-        try {
-            if (before != null && (assigned | whole) == 0 && !save.hasChanged(before)) {
-                return base;
-            }
-            writer = roster == null || kinds.ofBody(body.getClass()).hasCarried()
-                    ? null
-                    : save.run(base, roster, before, bodyFields.get(body.getClass()), assigned, whole);
-        } catch (Unfit | ConcurrentModificationException e) {
-            writer = null;
-        }
-        if (writer == null) {
-            return note == null ? saveFields(body, base, assigned | whole) : null;
-        }
-        byte[] state = writer.out.toBytes();
-        kinds.references.enrol(body, state, writer);
-        return state;
-    }
-
-    @Override
-    public long differing(Object body, byte[] state, long fields) {
-        return fields == 0 ? 0 : new FieldState(kinds, bodyFields.get(body.getClass()), body, state).differing(fields);
-    }
-
-    @Override
-    public long sharing(Object body, byte[] state, long fields) {
-        return kinds.ofBody(body.getClass()).references.length < 2
-                ? fields
-                : new FieldState(kinds, bodyFields.get(body.getClass()), body, state).sharing(fields);
-    }
-
-    @Override
-    public boolean leadToChange(Object body, byte[] state, Set<Object> values) {
-        Roster roster = kinds.references.roster(body, state);
-        Set<Object> changed = parts(body);
-        try {
-            if (roster != null) {
-                new PartialSave(kinds, body).keepChanged(state, roster, changed);
-            }
-        } catch (Unfit | ConcurrentModificationException e) {
-            return true;
-        }
-        boolean[] found = {false};
-        heap.walk(values.toArray(), Integer.MAX_VALUE, value -> {
-            found[0] |= changed.contains(value);
-            return !found[0];
-        });
-        return found[0];
+    public StateDiff compare(Object body, byte[] state, Runnable beforeSave) {
+        return new FieldState(kinds, bodyFields.get(body.getClass()), body, state, beforeSave);
     }
 
     @Override
@@ -286,62 +181,6 @@ public final class ValueCodec implements Values {
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
-        return new FieldState(kinds, bodyFields.get(body.getClass()), body, state).restore(keep);
-    }
-
-    @Override
-    public long concurrentFields(Object body) {
-        long fields = 0;
-        for (BodyField field : bodyFields.get(body.getClass())) {
-            Object value = field.slot.isReference() ? field.slot.get(body) : null;
-            if (value != null && concurrent.get(value.getClass())) {
-                fields |= field.bit;
-            }
-        }
-        return fields;
-    }
-
-    @Override
-    public long fieldsWithConcurrentParts(Object body) {
-        return fieldsLeadingTo(body, part -> concurrent.get(part.getClass()));
-    }
-
-    @Override
-    public Set<Object> parts(Object body) {
-        Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (Slot slot : kinds.ofBody(body.getClass()).references) {
-            for (Object part : Image.of(kinds, slot.get(body)).objects()) {
-                if (!kinds.of(part.getClass()).is(Kind.IMMUTABLE)) {
-                    parts.add(part);
-                }
-            }
-        }
-        return parts;
-    }
-
-    @Override
-    public long fieldsWith(Object body, Object part) {
-        return fieldsLeadingTo(body, other -> other == part);
-    }
-
-    private long fieldsLeadingTo(Object body, Predicate<Object> isPart) {
-        long fields = 0;
-        for (BodyField field : bodyFields.get(body.getClass())) {
-            if (field.slot.isReference()
-                    && Image.of(kinds, field.slot.get(body)).objects().stream().anyMatch(isPart)) {
-                fields |= field.bit;
-            }
-        }
-        return fields;
-    }
-
-    @Override
-    public byte @Nullable [] image(Object value, boolean skipsCaches) {
-        return Image.of(kinds, value, skipsCaches).bytes();
-    }
-
-    @Override
-    public int walk(Object root, int limit, Predicate<Object> enters) {
-        return heap.walk(root, limit, enters);
+        return new FieldState(kinds, bodyFields.get(body.getClass()), body, state, () -> {}).restore(keep);
     }
 }

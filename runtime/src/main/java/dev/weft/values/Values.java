@@ -2,12 +2,11 @@ package dev.weft.values;
 
 import dev.weft.LogicalThread;
 import dev.weft.model.Ref;
+import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.IdentityHashMap;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns application values into bytes and back. Safe for many threads. */
@@ -18,55 +17,19 @@ public interface Values {
     @Nullable
     Object[] read(In in);
 
-    /** The body's state, for a caller that will not save it. */
-    byte[] peek(Object body);
-
-    /** See {@link dev.weft.thread.Application} for these twelve. */
+    /** See {@link dev.weft.thread.Application} for these three. */
     byte[] save(Object body);
 
-    byte[] saveFields(Object body, byte[] base, long fields);
-
-    Object note(Object body, byte[] base);
-
-    long changedSince(Object body, Object note, long fields);
-
-    long differing(Object body, byte[] state, long fields);
-
-    long sharing(Object body, byte[] state, long fields);
-
-    byte @Nullable [] merge(Object body, byte[] base, @Nullable Object note, long assigned, long whole);
-
-    boolean leadToChange(Object body, byte[] state, Set<Object> values);
-
-    String fieldNames(Object body, long fields);
-
-    long concurrentFields(Object body);
-
-    long fieldsWithConcurrentParts(Object body);
+    /** The action runs before the result writes a state. */
+    StateDiff compare(Object body, byte[] state, Runnable beforeSave);
 
     long restore(Object body, byte[] state, long keep);
 
-    /** Where the note keeps the thread's writes to the target. Null if that is not in the state. */
-    @Nullable
-    Writes writesTo(Object note, Object target);
+    /** For a message. */
+    String fieldNames(Object body, long fields);
 
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);
-
-    /** The objects in the body's state that can change, as a set by identity. */
-    Set<Object> parts(Object body);
-
-    /** The fields of the body that lead to the part. */
-    long fieldsWith(Object body, Object part);
-
-    /** Bytes that are equal as long as nothing in the value changes. Null if it cannot be written just now. */
-    byte @Nullable [] image(Object value, boolean skipsCaches);
-
-    /**
-     * Shows {@code enters} each object that the root leads to, short of shared objects, and goes on through those that it
-     * accepts. Returns the steps taken, about one for each object, which are over the limit if it gave up.
-     */
-    int walk(Object root, int limit, Predicate<Object> enters);
 
     /** What the codec must know of shared objects and threads, which travel by reference. */
     interface References {

@@ -3,22 +3,10 @@ package dev.weft.weave;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
 import java.util.Set;
-import java.util.TimerTask;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinTask;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
 final class CallSites {
@@ -34,25 +22,6 @@ final class CallSites {
     private static final Set<String> BLOCKING_IN_QUEUES =
             Names.words("take takeFirst takeLast put putFirst putLast poll offer transfer get");
 
-    private static final Set<String> SPAWNING = Names.words("""
-            start startVirtualThread execute submit fork schedule scheduleAtFixedRate scheduleWithFixedDelay invoke
-            invokeAll invokeAny""");
-    private static final Set<String> SPAWNERS = Names.words("""
-            java/lang/Thread java/lang/Thread$Builder java/util/Timer java/util/concurrent/Executor
-            java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
-            dev/weft/Weft""");
-
-    static final Set<ClassDesc> TASKS = Stream.of(
-                    Runnable.class, Callable.class, Supplier.class, ForkJoinTask.class, TimerTask.class)
-            .map(Names::desc)
-            .collect(Collectors.toUnmodifiableSet());
-
-    /** What a stage of a future takes besides, to run on whichever thread completes it. */
-    private static final Set<ClassDesc> CALLBACKS = Stream.of(
-                    Function.class, BiFunction.class, Consumer.class, BiConsumer.class)
-            .map(Names::desc)
-            .collect(Collectors.toUnmodifiableSet());
-
     private CallSites() {}
 
     /** Whether a call of this method is changed, so that a method reference to it must be too. */
@@ -60,7 +29,7 @@ final class CallSites {
         return in.purity.exposes(owner, name, type)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || blocks(owner, name)
-                || spawns(in.hierarchy, owner, name)
+                || TaskSites.spawns(in.hierarchy, owner, name)
                 || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
                 || REFLECTIVE.contains(owner)
                 || IdentitySites.STAND_INS.containsKey(owner);
@@ -73,23 +42,7 @@ final class CallSites {
         if (site.owner.purity.exposes(owner, name, type) && !interruptsItself(site, index, call)) {
             site.expose();
         }
-        if (spawns(site.owner.hierarchy, owner, name)) {
-            site.hook("spawning");
-            if (type.parameterCount() == 0 && call.opcode() != Opcode.INVOKESTATIC) {
-                // A thread or a ForkJoinTask, which is its own task.
-                site.code.dup().dup();
-                site.hook("task");
-                site.code.pop();
-            }
-        }
-        if (name.startsWith("parallel")
-                || (owner.endsWith("/ConcurrentHashMap")
-                        && type.descriptorString().startsWith("(J"))) {
-            site.hook("forking");
-        }
-        if (takesTask(site.owner.hierarchy, owner, name)) {
-            watchTask(site, call);
-        }
+        TaskSites.weave(site, call);
         if (awaitsCondition(owner, name)) {
             site.hook("checkpoint");
         }
@@ -127,7 +80,7 @@ final class CallSites {
         }
         // A lock that has been taken must reach its try block, so nothing is thrown after lock().
         if (blocks(owner, name)) {
-            site.hook(pauses ? "paused" : "woke");
+            site.hook("woke");
         }
     }
 
@@ -138,51 +91,6 @@ final class CallSites {
                         || (BLOCKING_IN_QUEUES.contains(name)
                                 && owner.matches(
                                         "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
-    }
-
-    /** Whether the call hands code to another thread. */
-    private static boolean spawns(Hierarchy hierarchy, String owner, String name) {
-        return (SPAWNING.contains(name) || name.endsWith("Async"))
-                && SPAWNERS.stream().anyMatch(type -> hierarchy.isSubtype(owner, type));
-    }
-
-    private static boolean takesTask(Hierarchy hierarchy, String owner, String name) {
-        return spawns(hierarchy, owner, name)
-                || isFuture(owner)
-                || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
-                        && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted")));
-    }
-
-    private static boolean isFuture(String owner) {
-        return owner.equals("java/util/concurrent/CompletableFuture")
-                || owner.equals("java/util/concurrent/CompletionStage");
-    }
-
-    /** Passes the call's task, if it has one, through the hook. */
-    private static void watchTask(MethodWeaver site, InvokeInstruction call) {
-        MethodTypeDesc type = call.typeSymbol();
-        Predicate<ClassDesc> isTask = parameter -> TASKS.contains(parameter)
-                || (CALLBACKS.contains(parameter) && isFuture(call.owner().asInternalName()));
-        boolean takesMany = call.name().stringValue().matches("invokeA(ll|ny)")
-                && type.parameterCount() > 0
-                && !isTask.test(type.parameterType(0));
-        if (!takesMany && type.parameterList().stream().noneMatch(isTask)) {
-            return;
-        }
-        int[] slots = site.storeArguments(type);
-        for (int i = 0; i < slots.length; i++) {
-            if (takesMany ? i == 0 : isTask.test(type.parameterType(i))) {
-                if (call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR)) {
-                    site.code.aconst_null();
-                } else {
-                    site.code.dup();
-                }
-                site.code.aload(slots[i]);
-                site.hook(takesMany ? "tasks" : "task");
-                site.code.checkcast(type.parameterType(i)).astore(slots[i]);
-            }
-        }
-        site.loadArguments(type, slots);
     }
 
     private static boolean awaitsCondition(String owner, String name) {

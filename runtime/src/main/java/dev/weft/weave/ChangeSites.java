@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeSites {
     private static final String CHANGING = "changing";
+    private static final String BY_CALL = "changingByCall";
     private static final String READING = "reading";
 
     /** An operand of a call, -1 being the receiver, and its hook. */
@@ -296,14 +297,14 @@ final class ChangeSites {
         }
         if (isInstance && JdkEffects.isChangeable(jdk)) {
             if (JdkEffects.changesReceiver(name)) {
-                operands.add(new Operand(-1, CHANGING));
+                operands.add(new Operand(-1, BY_CALL));
             } else if (JdkEffects.changesSomeReceivers(jdk, name)) {
                 operands.add(new Operand(-1, READING));
             }
         }
         for (int i = 0; i < type.parameterCount(); i++) {
             if (JdkEffects.changesArgument(jdk, name, type, i)) {
-                operands.add(new Operand(i, CHANGING));
+                operands.add(new Operand(i, BY_CALL));
             } else if (i == 0 && JdkEffects.invokes(jdk, name, type)) {
                 operands.add(new Operand(i, "invoking"));
             }

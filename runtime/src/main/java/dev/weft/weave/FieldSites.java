@@ -47,19 +47,22 @@ final class FieldSites {
         }
         FieldInfo field = shareableField(site, index, access);
         if (field == null || isOwn(site, index)) {
+            if (field != null && isPut(access) && field.isState()) {
+                assign(site, field, site.frameSlot);
+            }
             site.code.with(access);
             if (searched != 0) {
                 site.code.dup().aload(site.frameSlot).loadConstant(searched);
                 site.hook("searched");
             }
         } else if (isPut(access)) {
-            put(site, access, field, mask(site.owner.hierarchy, field, true));
+            put(site, access, field);
         } else {
             get(
                     site,
                     access,
                     field,
-                    mask(site.owner.hierarchy, field, false),
+                    mask(site.owner.hierarchy, field),
                     new Uses(site.listing, site.operands).of(index));
         }
     }
@@ -83,29 +86,60 @@ final class FieldSites {
         if (field != null ? !field.isState() : isStatic(access) && exposes(site, access)) {
             site.expose();
         }
-        long mask = field != null && isOwn(site, index) ? mask(site.owner.hierarchy, field, isPut(access)) : 0;
+        if (field == null || !isOwn(site, index) || isPut(access)) {
+            return 0;
+        }
+        if (isAssignable(field) && !MonitorSites.locksShareable(site.owner, site.method)) {
+            site.code.aload(site.frameSlot).loadConstant(site.owner.hierarchy.mask(field));
+            site.hook("looked");
+        }
+        long mask = mask(site.owner.hierarchy, field);
         if (mask == 0) {
             return 0;
         }
-        Glance.Verdict verdict = isPut(access) ? Glance.Verdict.MAY_CHANGE : Glance.of(site, index);
+        Glance.Verdict verdict = Glance.of(site, index);
         if (verdict == Glance.Verdict.LOOKUP && willHaveValue) {
             return mask;
         }
-        if (verdict == Glance.Verdict.MAY_CHANGE && willHaveValue && !isPut(access) && isOnlyFilled(site, index)) {
+        if (verdict == Glance.Verdict.MAY_CHANGE && willHaveValue && isOnlyFilled(site, index)) {
             // The mark goes with the store, since working out the element may release the monitor.
             Objects.requireNonNull(site.operands.output(index)).consumers.stream()
                     .filter(consumer -> site.listing.at(consumer) instanceof ArrayStoreInstruction)
                     .forEach(store -> site.fills.put(store, mask));
             verdict = Glance.Verdict.HARMLESS;
         }
-        if (isPut(access) && !site.owner.hierarchy.isImmutable(access.typeSymbol())) {
+        site.code.aload(site.frameSlot).loadConstant(mask);
+        site.hook(verdict == Glance.Verdict.HARMLESS ? "glanced" : "reached");
+        return 0;
+    }
+
+    private static boolean isAssignable(FieldInfo field) {
+        return field.isState() && !field.is(ClassFile.ACC_FINAL);
+    }
+
+    /** With the field's new value on the stack. The barrier comes first, since the thread may stop there. */
+    private static void assign(MethodWeaver site, FieldInfo field, int frameSlot) {
+        CodeBuilder code = site.code;
+        long mask = site.owner.hierarchy.mask(field);
+        Label unarmed = code.newLabel();
+        site.hook("isArmed");
+        code.ifeq(unarmed);
+        if (TypeKind.from(field.type()).slotSize() == 2) {
+            code.dup2();
+        } else {
+            code.dup();
+        }
+        Boxing.box(code, field.type());
+        code.aload(frameSlot).loadConstant(mask);
+        site.hook("assigning");
+        code.labelBinding(unarmed);
+        if (!site.owner.hierarchy.isImmutable(field.type())) {
             // A local variable may still lead to the value after a release.
-            site.code.aload(site.frameSlot).loadConstant(mask);
+            code.aload(frameSlot).loadConstant(mask);
             site.hook("reached");
         }
-        site.code.aload(site.frameSlot).loadConstant(mask);
-        site.hook(isPut(access) ? "written" : verdict == Glance.Verdict.HARMLESS ? "glanced" : "reached");
-        return 0;
+        code.aload(frameSlot).loadConstant(mask);
+        site.hook("written");
     }
 
     /** Whether the value is an array that goes straight to loads and stores of primitives, and nowhere else. */
@@ -162,22 +196,22 @@ final class FieldSites {
         return access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC;
     }
 
-    /** A transient field is not saved, but may lead to anything that is. */
-    static long mask(Hierarchy hierarchy, FieldInfo field, boolean put) {
-        if (!put && hierarchy.isImmutable(field.type())) {
+    /** What a read of the field reaches. A transient field is not saved, but may lead to anything that is. */
+    private static long mask(Hierarchy hierarchy, FieldInfo field) {
+        if (hierarchy.isImmutable(field.type())) {
             return 0;
         }
         if (field.isState()) {
             return hierarchy.mask(field);
         }
-        return put || field.type().descriptorString().startsWith("Ljava/util/concurrent/locks/") ? 0 : ALL;
+        return field.type().descriptorString().startsWith("Ljava/util/concurrent/locks/") ? 0 : ALL;
     }
 
     private static void get(MethodWeaver site, FieldInstruction access, FieldInfo field, long mask, Use use) {
         CodeBuilder code = site.code;
         Label elsewhere = code.newLabel();
         Label done = code.newLabel();
-        code.dup().loadConstant(mask);
+        code.dup().loadConstant(mask).loadConstant(isAssignable(field) ? site.owner.hierarchy.mask(field) : 0);
         site.hook("readsHere");
         code.ifeq(elsewhere).with(access).goto_(done).labelBinding(elsewhere);
         code.loadConstant(Operation.getterKey(field.owner(), field.name()))
@@ -188,21 +222,20 @@ final class FieldSites {
         code.labelBinding(done);
     }
 
-    private static void put(MethodWeaver site, FieldInstruction access, FieldInfo field, long mask) {
+    private static void put(MethodWeaver site, FieldInstruction access, FieldInfo field) {
         CodeBuilder code = site.code;
         Label elsewhere = code.newLabel();
         Label done = code.newLabel();
         TypeKind kind = TypeKind.from(field.type());
         int value = site.newLocal(kind);
-        code.storeLocal(kind, value);
-        if (!site.owner.hierarchy.isImmutable(field.type())) {
-            code.dup().loadConstant(mask);
-            site.hook("readsHere");
-            code.pop();
+        int frame = site.newLocal(TypeKind.REFERENCE);
+        code.storeLocal(kind, value).dup();
+        site.hook("frameOf");
+        code.dup().astore(frame).ifnull(elsewhere).loadLocal(kind, value);
+        if (field.isState()) {
+            assign(site, field, frame);
         }
-        code.dup().loadConstant(mask);
-        site.hook("writesHere");
-        code.ifeq(elsewhere).loadLocal(kind, value).with(access).goto_(done).labelBinding(elsewhere);
+        code.with(access).goto_(done).labelBinding(elsewhere);
         code.loadConstant(Operation.setterKey(field.owner(), field.name())).loadLocal(kind, value);
         Boxing.box(code, field.type());
         site.hook("write");

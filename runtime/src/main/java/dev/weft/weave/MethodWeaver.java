@@ -45,9 +45,6 @@ final class MethodWeaver {
     /** The local that holds the {@link dev.weft.thread.Frame} in which {@code this} is the body, or -1. */
     int frameSlot = -1;
 
-    /** The local that holds the frame whose state the method has before it: its own object's, or its outer one's. */
-    int stateSlot = -1;
-
     /** False in a constructor until it has called another: till then {@code this} cannot be passed to a hook. */
     boolean initialised;
 
@@ -114,6 +111,7 @@ final class MethodWeaver {
         code.iconst_0().istore(exposedSlot);
         Label initialiser = beginInitialiser();
         Prologues.write(this);
+        TaskSites.begin(this);
         if (isNamed("$deserializeLambda$")) {
             owner.lambdas.unbridge(this);
         }
@@ -125,16 +123,15 @@ final class MethodWeaver {
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
         ChangeSites changes = new ChangeSites(this, loops);
         HandlerSites guards = new HandlerSites(this);
+        UpdateSites updates = new UpdateSites(this);
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         SignalSites signals = new SignalSites(this);
-        AliasSites aliases = new AliasSites(this);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
             if (loops.containsKey(i)) {
                 loopEnd = loops.get(i);
                 FieldSites.noteReads(this, i, loopEnd);
-                aliases.beforeLoop(i, loopEnd);
             }
             readsNoted = i <= loopEnd;
             if (handlers.get(i)) {
@@ -143,16 +140,16 @@ final class MethodWeaver {
             if (polls.get(i)) {
                 hook("poll");
             }
-            aliases.before(i);
             signals.before(i);
             changes.before(i);
+            updates.before(i);
             guards.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }
             guards.after(i);
+            updates.after(i);
             changes.after(i);
-            aliases.after(i);
         }
         monitors.end();
         if (initialiser != null) {

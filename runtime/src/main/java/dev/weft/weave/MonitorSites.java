@@ -185,7 +185,6 @@ final class MonitorSites {
         if (returns) {
             code.labelBinding(done).aload(holdSlot);
             exit(true, mayBePlain(site.owner.desc), end);
-            AliasSites.returning(site);
             code.return_(TypeKind.from(site.method.methodTypeSymbol().returnType()));
         } else {
             code.labelBinding(end);

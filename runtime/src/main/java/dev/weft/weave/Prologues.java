@@ -41,7 +41,7 @@ final class Prologues {
                 && TASK_METHODS.contains(site.method.methodName().stringValue())
                 && !site.owner.shared
                 && site.owner.model.majorVersion() >= ClassFile.JAVA_7_VERSION
-                && CallSites.TASKS.stream()
+                && TaskSites.TASKS.stream()
                         .anyMatch(task -> site.owner.hierarchy.isSubtype(site.owner.info.name(), Names.of(task)));
     }
 
@@ -81,7 +81,6 @@ final class Prologues {
         }
         site.hook("frameIn");
         site.frameSlot = site.newLocal(TypeKind.REFERENCE);
-        site.stateSlot = site.frameSlot;
         Label here = code.newLabel();
         code.dup().astore(site.frameSlot).ifnonnull(here);
         code.aload(0).loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
@@ -106,10 +105,6 @@ final class Prologues {
         code.loadConstant(handle(site));
         code.aload(0);
         finish(site, "inside", here);
-        site.stateSlot = site.newLocal(TypeKind.REFERENCE);
-        code.aload(outer);
-        site.hook("frameOf");
-        code.astore(site.stateSlot);
     }
 
     private static MethodHandleDesc handle(MethodWeaver site) {

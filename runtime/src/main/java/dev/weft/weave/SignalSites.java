@@ -3,10 +3,8 @@ package dev.weft.weave;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.MonitorInstruction;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +25,9 @@ final class SignalSites {
     private static final Set<String> THREAD_SIGNALS = Names.words("unpark interrupt start startVirtualThread");
 
     private final MethodWeaver site;
-    private final StoreSites stores;
 
     SignalSites(MethodWeaver site) {
         this.site = site;
-        boolean locking = site.is(ClassFile.ACC_SYNCHRONIZED) && !MonitorSites.locksShareable(site.owner, site.method);
-        for (int i = 0; i < site.listing.size(); i++) {
-            switch (site.listing.at(i)) {
-                case MonitorInstruction _ -> locking = true;
-                case InvokeInstruction call -> locking |= call.name().equalsString("unlock");
-                case null, default -> {}
-            }
-        }
-        this.stores = new StoreSites(site, locking);
     }
 
     /** Writes what goes before this instruction. */
@@ -50,8 +38,7 @@ final class SignalSites {
         switch (site.listing.at(index)) {
             case InvokeInstruction call -> call(call);
             case FieldInstruction access
-            when access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC -> put(index, access);
-            case ArrayStoreInstruction store -> stores.element(index, store);
+            when access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC -> put(access);
             case null, default -> {}
         }
     }
@@ -59,7 +46,6 @@ final class SignalSites {
     private void call(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        stores.call(call);
         if (name.equals(Names.CONSTRUCTOR)
                 || name.startsWith("is")
                 || (name.startsWith("get") && !name.startsWith("getAnd"))) {
@@ -85,13 +71,10 @@ final class SignalSites {
         return CONCURRENT.matcher(type).matches() || (type.startsWith("java/util/") && JdkEffects.isChangeable(type));
     }
 
-    private void put(int index, FieldInstruction access) {
+    private void put(FieldInstruction access) {
         FieldInfo field = field(access);
         if (field == null || isState(access) || site.isNamed(Names.CONSTRUCTOR)) {
             return;
-        }
-        if (access.opcode() == Opcode.PUTFIELD) {
-            stores.field(index, field);
         }
         if (field.is(ClassFile.ACC_VOLATILE)) {
             site.code.aconst_null();

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
+import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Application;
@@ -10,6 +11,8 @@ import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +41,7 @@ public final class ForgetfulThreads implements Threads {
     private static final ThreadLocal<Frame> FRAME = new ThreadLocal<>();
 
     private final Map<Ref, Cell> cells = new ConcurrentHashMap<>();
+    private final Map<Frame, Optional<Frame>> outers = new ConcurrentHashMap<>();
     private Application application;
 
     private static final class Cell {
@@ -70,39 +74,51 @@ public final class ForgetfulThreads implements Threads {
         if (OTHER_VERSION.getAndSet(false)) {
             request[0]++;
         }
-        return inFrame(target, null, frame -> application.invoke(frame, request));
+        Frame frame = Objects.requireNonNull(begin(target, null));
+        try {
+            return application.invoke(frame, request);
+        } finally {
+            leave(frame);
+        }
     }
 
     @Override
-    public <T> T inside(Ref ref, Object body, Function<Frame, T> code) {
-        return inFrame(ref, body, code);
+    public Frame visit(Ref ref, Object body) {
+        return begin(ref, body);
     }
 
-    private <T> T inFrame(Ref ref, Object expected, Function<Frame, T> code) {
+    private Frame begin(Ref ref, Object expected) {
         Cell cell = cell(ref);
-        Frame outer = FRAME.get();
         Frame frame = new Frame(ref);
         synchronized (cell) {
             if (expected != null && cell.body != expected) {
-                throw new RefusedError("dropped");
+                return null;
             }
             cell.frames++;
         }
-        switchTo(outer, frame);
+        outers.put(frame, Optional.ofNullable(FRAME.get()));
+        switchTo(FRAME.get(), frame);
         try {
             bind(cell, frame);
-            return code.apply(frame);
-        } finally {
-            switchTo(frame, outer);
-            synchronized (cell) {
-                long fields = frame.written | frame.reached | frame.viaTransient | frame.filled;
-                if (cell.state != null && cell.body != null && fields != 0) {
-                    SAVES.incrementAndGet();
-                    cell.state = application.saveFields(cell.body, cell.state, fields);
-                }
-                if (--cell.frames == 0 && cell.body != null && !application.mustStay(cell.body)) {
-                    cell.body = null;
-                }
+        } catch (Throwable thrown) {
+            leave(frame);
+            throw thrown;
+        }
+        return frame;
+    }
+
+    @Override
+    public void leave(Frame frame) {
+        Cell cell = cell(frame.ref());
+        switchTo(frame, outers.remove(frame).orElse(null));
+        synchronized (cell) {
+            if (cell.state != null && cell.body != null && frame.touched() != 0) {
+                SAVES.incrementAndGet();
+                StateDiff diff = application.compare(cell.body, cell.state);
+                cell.state = diff.save(diff.sharing(frame.touched()), Map.of());
+            }
+            if (--cell.frames == 0 && cell.body != null && !application.mustStay(cell.body)) {
+                cell.body = null;
             }
         }
     }

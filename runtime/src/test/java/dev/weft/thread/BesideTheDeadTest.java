@@ -4,6 +4,7 @@ import static dev.weft.thread.LoneNode.COUNTER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.LoneNode.Counter;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,7 @@ class BesideTheDeadTest {
 
     private static byte change(Frame frame, int value) {
         frame.reached |= 1;
+        frame.changing(frame.body());
         ((Counter) frame.body()).value = (byte) value;
         return 0;
     }
@@ -61,6 +63,24 @@ class BesideTheDeadTest {
         assertThat(node.written()).isEqualTo((byte) 5);
         fence();
         assertKept(5);
+    }
+
+    @Test
+    void oneToWhatADeadHolderHasChangedFails() throws Exception {
+        ended(node.call());
+        node.openBarrier();
+        node.method = frame -> {
+            node.threads.enter(COUNTER);
+            change(frame, 3);
+            node.kill(node.threads.current());
+            return node.threads.call(COUNTER, Reply.EMPTY)[0];
+        };
+        ended(node.call());
+        node.method = frame -> change(frame, 4);
+
+        assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
+        fence();
+        assertKept(0);
     }
 
     @Test
@@ -90,6 +110,7 @@ class BesideTheDeadTest {
             change(frame, 7);
             node.method = read;
             node.threads.call(COUNTER, Reply.EMPTY);
+            frame.changing(frame.body());
             ((Counter) frame.body()).value = 8;
             return 0;
         };
@@ -109,6 +130,7 @@ class BesideTheDeadTest {
             node.threads.checkpoint();
             node.threads.enter(other);
             node.threads.exit(other);
+            frame.changing(frame.body());
             ((Counter) frame.body()).value = 8;
             return 0;
         };

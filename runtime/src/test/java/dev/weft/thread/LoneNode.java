@@ -8,12 +8,14 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
+import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
 import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -159,22 +161,9 @@ final class LoneNode implements AutoCloseable {
             case "load" -> put(new Counter(), arguments[1]);
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
-            case "saveFields" ->
-                ((Long) arguments[2] & 1) == 0 ? arguments[1] : new byte[] {((Counter) arguments[0]).value};
-            case "note" -> ((Counter) arguments[0]).value;
-            case "changedSince" -> arguments[1].equals(((Counter) arguments[0]).value) ? 0L : (Long) arguments[2] & 1;
-            case "merge" -> {
-                byte value = ((Counter) arguments[0]).value;
-                boolean changed = arguments[2] != null && !arguments[2].equals(value);
-                yield changed || (((Long) arguments[3] | (Long) arguments[4]) & 1) != 0
-                        ? new byte[] {value}
-                        : arguments[1];
-            }
-            case "sharing" -> arguments[2];
-            case "differing" ->
-                ((Counter) arguments[0]).value == ((byte[]) arguments[1])[0] ? 0L : (Long) arguments[2] & 1;
+            case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
+            case "wasPart" -> arguments[2] == arguments[0];
             case "isConstant" -> constant;
-            case "concurrentFields", "fieldsWithConcurrentParts" -> 0L;
             case "restore" -> {
                 if (restoreFails) {
                     throw new IllegalStateException("a hashCode threw");
@@ -187,6 +176,26 @@ final class LoneNode implements AutoCloseable {
             case "failure" -> throw new AssertionError(arguments[0]);
             default -> false;
         });
+    }
+
+    /** The counter's one field is also its one part. */
+    private static StateDiff compare(Counter counter, byte[] state) {
+        return new StateDiff() {
+            @Override
+            public long differing(long fields) {
+                return counter.value == state[0] ? 0 : fields & 1;
+            }
+
+            @Override
+            public byte[] save(long fields, Map<Integer, @Nullable Object> values) {
+                return (fields & 1) == 0 ? state : new byte[] {counter.value};
+            }
+
+            @Override
+            public long fieldsWith(Collection<Object> objects, long asSaved, long suspects) {
+                return objects.contains(counter) ? 1 : 0;
+            }
+        };
     }
 
     private static Counter put(Counter counter, Object state) {

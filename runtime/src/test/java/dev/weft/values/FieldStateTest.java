@@ -2,8 +2,8 @@ package dev.weft.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.model.StateDiff;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,18 +117,25 @@ class FieldStateTest {
         yard.closed = true;
         yard.visits.set(5);
         yard.first = yard.crates.getLast();
-        Yard loaded = codecs.load(Yard.class, codec.saveFields(yard, saved, bits("closed", "visits", "first")));
+        StateDiff diff = compare();
+        long fields = diff.sharing(bits("closed", "visits", "first"));
+        assertThat(fields).isEqualTo(bits("closed", "visits", "sameVisits", "first", "crates"));
+        Yard loaded = codecs.load(Yard.class, diff.save(fields, Map.of()));
         assertThat(List.of(loaded.count, loaded.totals[0], loaded.closed, loaded.visits.get()))
                 .containsExactly(1, 0L, true, 5L);
         assertThat(loaded.sameVisits).isSameAs(loaded.visits);
         assertThat(loaded.first).isSameAs(loaded.crates.getLast());
-        assertThat(codec.saveFields(yard, saved, 0)).isEqualTo(saved);
+        assertThat(compare().save(0, Map.of())).isEqualTo(saved);
     }
 
     @Test
-    void concurrentFieldsGoByWhatAFieldHoldsNow() {
-        assertThat(codec.concurrentFields(yard)).isEqualTo(bits("visits", "sameVisits"));
-        yard.anything = Collections.synchronizedList(new ArrayList<>());
-        assertThat(codec.concurrentFields(yard)).isEqualTo(bits("visits", "sameVisits", "anything"));
+    void aGivenValueIsSavedInPlaceOfTheLiveOne() {
+        yard.count = 2;
+        byte[] state = compare().save(0, Map.of(Long.numberOfTrailingZeros(bits("count")), 3));
+        assertThat(codecs.load(Yard.class, state).count).isEqualTo(3);
+    }
+
+    private StateDiff compare() {
+        return codec.compare(yard, saved, () -> {});
     }
 }

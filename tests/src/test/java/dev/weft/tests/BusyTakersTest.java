@@ -12,7 +12,6 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Promises;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,9 +41,6 @@ class BusyTakersTest {
     private static final int OBJECTS = 16;
     private static final int WAYS = 7;
     private static final int WRITES = 4_000;
-
-    /** A call that has waited for so long saves a concurrent field with the holder's changes. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     @Shared
     static class Inbox {
@@ -138,7 +134,6 @@ class BusyTakersTest {
                 latest.set(index, number);
             }
             Inbox inbox = inbox(index);
-            long start = System.nanoTime();
             try {
                 if (Weft.start(() -> how < 4 ? inbox.hold(number, adds, other, how) : inbox.change(number, adds, other))
                         .join()) {
@@ -146,8 +141,7 @@ class BusyTakersTest {
                 }
             } catch (ExecutionException e) {
                 assertThat(e.getCause()).isInstanceOfAny(RefusedError.class, ThreadFailedError.class);
-                boolean undone = how < 4 && how % 2 == 0 && System.nanoTime() - start < PATIENCE.toNanos();
-                if (!adds && !undone) {
+                if (!adds) { // another call may have saved a failed holder's taking
                     perhapsTaken.add(number);
                 }
             }

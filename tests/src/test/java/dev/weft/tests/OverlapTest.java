@@ -40,7 +40,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** Changes made without the monitor to the very array or collection that its holder is changing. */
+/** Changes without the monitor to what its holder is changing, which therefore save the holder's work up to there. */
 @OnCluster
 class OverlapTest {
     /** What threads meet at on one node, without the runtime knowing. */
@@ -68,6 +68,7 @@ class OverlapTest {
             stock.remove("kept");
             tags.add("held");
             pause.awaitCount(pause.add(1) + 1);
+            counts[0] = spoil ? 99 : counts[0];
             if (spoil) {
                 items.add(new ThreadLocal<>());
             }
@@ -174,7 +175,8 @@ class OverlapTest {
         }
     }
 
-    private static final String UNTOUCHED = "{gone=1, kept=1}[]";
+    /** The last two fields, as the holder leaves them. */
+    private static final String HELD = "{gone=1, held=1}[held]";
 
     private static Shelf fresh() {
         return Weft.get(Shelf.class, UUID.randomUUID().toString());
@@ -206,10 +208,10 @@ class OverlapTest {
     }
 
     @Test
-    void theyOutliveTheHolderAndTheNodeAndTheHoldersDoNot() throws Exception {
+    void theyOutliveTheHolderAndTheNode() throws Exception {
         Shelf shelf = fresh();
         Box pause = away(shelf);
-        String expected = "[0, 1][old, free]{free=2, kept=1}[free]";
+        String expected = "[1, 1][old, held, free]{free=2, held=1}[free, held]";
         hold(shelf, pause, false);
         shelf.change();
 
@@ -234,45 +236,44 @@ class OverlapTest {
     }
 
     @Test
-    void oneThatCannotBeMergedIsRefusedWhileTheHolderStays() throws Exception {
+    void aReorderingStays() throws Exception {
         Shelf shelf = fresh();
         Box pause = Box.fresh();
         LogicalThread<?> holder = hold(shelf, pause, true);
-        assertThatThrownBy(shelf::prepend)
-                .isInstanceOf(RefusedError.class)
-                .hasMessageContainingAll("Shelf.items", "without the monitor", "synchronized");
+        shelf.prepend();
         undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[0, 0][old]" + UNTOUCHED);
+        assertThat(shelf.show()).isEqualTo("[1, 0][first, old, held]" + HELD);
     }
 
-    @Test
-    void soIsOneThroughAnOldLocalVariable() throws Exception {
-        Shelf shelf = fresh();
-        Box pause = Box.fresh();
-        LogicalThread<?> writer = start(() -> {
-            shelf.prependAfterAPause("old");
-            return null;
-        });
-        shelf.await("old");
-        LogicalThread<?> holder = hold(shelf, pause, true);
-        shelf.open("old");
-        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
-        undo(holder, pause);
+    private interface Gated {
+        void run(Shelf shelf, String gate) throws InterruptedException;
     }
 
+    /** The call has the list in a local variable from before the holder came. */
     @Test
-    void soIsOneUnderAPrivateLockThatOverlapsTheHoldersRun() throws Exception {
-        Shelf shelf = fresh();
-        Box pause = Box.fresh();
-        LogicalThread<?> writer = start(() -> {
-            shelf.addUnderAPrivateLock(pause, "locked");
-            return null;
-        });
-        shelf.await("locked");
-        LogicalThread<?> holder = hold(shelf, pause, true);
-        shelf.open("locked");
-        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
-        undo(holder, pause);
+    void thoseOfACallThatWasThereFirstStay() throws Exception {
+        Box other = Box.fresh();
+        Map<String, Gated> calls = Map.of(
+                "[first, old, held]",
+                Shelf::prependAfterAPause,
+                "[old, held, free]",
+                (shelf, gate) -> shelf.addUnderAPrivateLock(other, gate),
+                "[old, early, held, free]",
+                Shelf::addAroundAPause);
+        for (var call : calls.entrySet()) {
+            Shelf shelf = fresh();
+            Box pause = Box.fresh();
+            LogicalThread<?> writer = start(() -> {
+                call.getValue().run(shelf, call.getKey());
+                return null;
+            });
+            shelf.await(call.getKey());
+            LogicalThread<?> holder = hold(shelf, pause, true);
+            shelf.open(call.getKey());
+            writer.join(EVENTUALLY);
+            undo(holder, pause);
+            assertThat(shelf.show()).isEqualTo("[1, 0]" + call.getKey() + HELD);
+        }
     }
 
     @Test
@@ -304,23 +305,7 @@ class OverlapTest {
         other.add(1);
         writer.join();
         undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[0, 0][old, free]" + UNTOUCHED);
-    }
-
-    @Test
-    void thoseOnBothSidesOfAPauseInWhichTheHolderCameStay() throws Exception {
-        Shelf shelf = fresh();
-        Box pause = Box.fresh();
-        LogicalThread<?> writer = start(() -> {
-            shelf.addAroundAPause("pause");
-            return null;
-        });
-        shelf.await("pause");
-        LogicalThread<?> holder = hold(shelf, pause, true);
-        shelf.open("pause");
-        writer.join();
-        undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[0, 0][old, early, free]" + UNTOUCHED);
+        assertThat(shelf.show()).isEqualTo("[1, 0][old, held, free]" + HELD);
     }
 
     @Test
@@ -337,7 +322,7 @@ class OverlapTest {
         shelf.open("twice");
         writer.join();
         undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[0, 1][old, free, late]{free=2, kept=1}[free]");
+        assertThat(shelf.show()).isEqualTo("[1, 1][old, held, free, late]{free=2, held=1}[free, held]");
     }
 
     @Test
@@ -394,7 +379,7 @@ class OverlapTest {
     }
 
     @Test
-    void thoseBelowOneFieldAreToldFromTheHolders() throws Exception {
+    void thoseBelowTheHoldersFieldSaveAllOfIt() throws Exception {
         Store store = Weft.get(Store.class, "store");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -404,7 +389,7 @@ class OverlapTest {
         pause.awaitCount(1);
         store.change();
         undo(holder, pause);
-        assertThat(store.show()).isEqualTo("old[free]{all=[free]}[second][[0], [1]]null");
+        assertThat(store.show()).isEqualTo("held[free]{all=[held, free]}[second, held][[1], [1]]null");
     }
 
     @Shared
@@ -443,7 +428,7 @@ class OverlapTest {
                 book.change();
             }
             undo(holder, pause);
-            assertThat(book.show()).isEqualTo("[[0, " + changes + "]]truenull");
+            assertThat(book.show()).isEqualTo((changes == 0 ? "[[0, 0]]" : "[[1, 1], []]") + "truenull");
         }
     }
 
@@ -520,8 +505,8 @@ class OverlapTest {
             cancel();
             status.step++;
             seen.add("held");
-            spoiler = new ThreadLocal<>();
             pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
         }
 
         void cancel() {
@@ -547,7 +532,7 @@ class OverlapTest {
         pause.awaitCount(1);
         order.cancel();
         undo(holder, pause);
-        assertThat(order.show()).isEqualTo("true 0 true[a]{}null");
+        assertThat(order.show()).isEqualTo("true 1 true[a, held]{}null");
     }
 
     static final class Flag {
@@ -617,7 +602,7 @@ class OverlapTest {
         undo(holder, pause);
         assertThat(board.show())
                 .isEqualTo(
-                        "[[true, true, false, false], [7, 7], [null, x], [0, 7], [a, x], [b], [], {x=7}, true, null]");
+                        "[[true, true, false, true], [7, 7], [held, x], [9, 7], [held, x], [held], [], {held=9, x=7}, true, null]");
     }
 
     static final class Ring {
@@ -660,7 +645,7 @@ class OverlapTest {
     }
 
     @Test
-    void oneThatBuildsOnTheHoldersIsKeptWithItOrRefused() throws Exception {
+    void oneThatBuildsOnTheHoldersIsKeptWithIt() throws Exception {
         Sorter sorter = Weft.get(Sorter.class, "sorter");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -669,14 +654,10 @@ class OverlapTest {
         });
         pause.awaitCount(1);
         sorter.toConcurrent("free");
-        assertThatThrownBy(() -> sorter.toPlain("free"))
-                .isInstanceOf(RefusedError.class)
-                .hasMessageContaining("Sorter.plain");
-        assertThatThrownBy(() -> sorter.toRing("free"))
-                .isInstanceOf(RefusedError.class)
-                .hasMessageContaining("Sorter.ring");
+        sorter.toPlain("free");
+        sorter.toRing("free");
         undo(holder, pause);
-        assertThat(sorter.show()).isEqualTo("{new=[held, free]} {} [null, null, null]0null");
+        assertThat(sorter.show()).isEqualTo("{new=[held, free]} {new=[held, free]} [held, free, null]2null");
     }
 
     @Shared
@@ -771,10 +752,12 @@ class OverlapTest {
                     .set(this, "set");
             MethodHandles.lookup().findSetter(Gauge.class, "plain", int.class).invoke(this, 1);
             handle("handled").getAndAdd(this, 1);
-            boolean repeated = handle("swapped").compareAndSet(this, 1, 1);
             boolean failed = handle("held").compareAndSet(this, 0, 2);
-            return repeated + " " + failed + " "
-                    + Gauge.class.getDeclaredField("held").get(this);
+            return failed + " " + Gauge.class.getDeclaredField("held").get(this);
+        }
+
+        boolean repeat() throws ReflectiveOperationException {
+            return handle("swapped").compareAndSet(this, 1, 1);
         }
 
         private static VarHandle handle(String field) throws ReflectiveOperationException {
@@ -787,17 +770,19 @@ class OverlapTest {
     }
 
     @Test
-    void reflectionSavesOnlyTheFieldsThatItWrote() throws Throwable {
+    void reflectionCountsOnlyTheFieldsThatItWrote() throws Throwable {
         Gauge gauge = Weft.get(Gauge.class, "gauge");
-        Box pause = Box.fresh();
-        LogicalThread<?> holder = start(() -> {
-            gauge.hold(pause);
-            return null;
-        });
-        pause.awaitCount(1);
-        assertThat(gauge.reflect()).isEqualTo("true false 1");
-        undo(holder, pause);
-        assertThat(gauge.show()).isEqualTo("set11110null");
+        for (boolean repeats : new boolean[] {false, true}) {
+            Box pause = Box.fresh();
+            LogicalThread<?> holder = start(() -> {
+                gauge.hold(pause);
+                return null;
+            });
+            pause.awaitCount(1);
+            assertThat(repeats ? gauge.repeat() : gauge.reflect()).isEqualTo(repeats ? true : "false 1");
+            undo(holder, pause);
+            assertThat(gauge.show()).isEqualTo(repeats ? "set11111null" : "set11100null");
+        }
     }
 
     @Shared
@@ -824,7 +809,7 @@ class OverlapTest {
     }
 
     @Test
-    void theHoldersIsUndoneInAPartThatACallHasMoved() throws Exception {
+    void aPartThatTheHolderChangedAndACallMovedIsSavedWithBoth() throws Exception {
         Yard yard = Weft.get(Yard.class, "yard");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -834,6 +819,6 @@ class OverlapTest {
         pause.awaitCount(1);
         yard.move();
         undo(holder, pause);
-        assertThat(yard.show()).isEqualTo("0 false false null");
+        assertThat(yard.show()).isEqualTo("0 true true null");
     }
 }

@@ -173,10 +173,10 @@ class PausedWritesTest {
         }
         assertThatThrownBy(() -> holder.join(Promises.EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
         writer.join(Promises.EVENTUALLY);
-        assertThat(tray.all()).containsExactly(1);
+        assertThat(tray.all()).containsExactly(-1, 1);
     }
 
-    /** An undoing fails a call whose change it erases. */
+    /** An undoing fails a call whose change it erases, and one that meets the unsavable state is refused. */
     private static boolean addsTwo(Tray tray, int number, Relay relay) throws InterruptedException {
         try {
             Weft.start(() -> {
@@ -186,7 +186,7 @@ class PausedWritesTest {
                     .join();
             return true;
         } catch (ExecutionException e) {
-            assertThat(e).hasCauseInstanceOf(ThreadFailedError.class);
+            assertThat(e.getCause()).isInstanceOfAny(ThreadFailedError.class, RefusedError.class);
             return false;
         }
     }

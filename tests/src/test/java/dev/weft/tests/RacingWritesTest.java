@@ -4,7 +4,6 @@ import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
@@ -14,7 +13,6 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,15 +29,13 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A call without the monitor runs at the very time that a holder does, or while the state cannot be saved. */
 @OnCluster
 class RacingWritesTest {
-    /** For a thread to reach the place where it blocks. */
-    private static final Duration SETTLE = Duration.ofSeconds(1);
-
     /** Threads meet here without blocking, so that the runtime sees no pause. */
     private static final class Gates {
         private static final Set<String> OPEN = ConcurrentHashMap.newKeySet();
@@ -133,9 +129,8 @@ class RacingWritesTest {
             spoiler = new ThreadLocal<>();
         }
 
-        void push(String item, String gate) {
+        void push(String item) {
             stack.updateAndGet(below -> below + item);
-            Gates.open(gate + " reached");
         }
 
         synchronized void popAll(Box pause) throws InterruptedException {
@@ -328,13 +323,15 @@ class RacingWritesTest {
     }
 
     @Test
-    void aChangeToAPartThatAnUnsavableHolderHasMadeStays() throws Exception {
+    void aChangeToWhatAnUnsavableHolderHasChangedIsRefused() throws Exception {
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> desk().spoilAndStay(pause));
         pause.awaitCount(1);
-        desk().addToGroup("free");
+        assertThatThrownBy(() -> desk().addToGroup("free")).isInstanceOf(RefusedError.class);
+        desk().pushOnTheDeque();
         undo(holder, pause);
-        assertThat(desk().show()).contains("free");
+        assertThat(desk().show()).startsWith("{}");
+        assertThat(desk().deque()).isEqualTo("[free, top, bottom]");
     }
 
     @Test
@@ -356,49 +353,26 @@ class RacingWritesTest {
     }
 
     @Test
-    void anAtomicsUpdateWaitsForTheHolderWhoseValueItBuildsOn() throws Exception {
+    void anUpdateThatBuildsOnTheHoldersSavesBoth() throws Exception {
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> desk().popAll(pause));
         pause.awaitCount(1);
-        long start = System.nanoTime();
-        LogicalThread<?> writer = start(() -> desk().push("free", gate));
-        desk().await(gate);
-        Thread.sleep(100);
-        undo(holder, pause);
-        boolean inTime = System.nanoTime() - start < Duration.ofSeconds(1).toNanos();
-        Throwable failure = catchThrowable(writer::join);
-        assertThat(failure != null || !inTime)
-                .as("it has failed, or had waited for 1 s")
-                .isTrue();
-        assertThat(desk().stack()).isIn(inTime ? List.of("saved") : List.of("saved", "free"));
-    }
-
-    @Test
-    void aPushOnADequeIsMergedWithoutTheHoldersPop() throws Exception {
-        Box pause = Weft.get(Box.class, "{" + gate + "}");
-        LogicalThread<?> holder = start(() -> desk().popAll(pause));
-        pause.awaitCount(1);
-        Thread.sleep(SETTLE);
+        desk().push("free");
         desk().pushOnTheDeque();
         undo(holder, pause);
-        assertThat(desk().deque()).isEqualTo("[free, top, bottom]");
+        assertThat(desk().stack() + desk().deque()).isEqualTo("free[free, bottom]");
     }
 
-    /** It is merged if the holder happens to stand still, and the call fails if not. */
     @Test
-    void whatACallHasAddedUnderAPrivateLockIsThereIfItReturns() throws Exception {
+    void whatACallHasAddedUnderAPrivateLockStays() throws Exception {
         for (int round = 0; round < 20; round++) {
             String name = gate + round;
             Desk desk = Weft.get(Desk.class, name);
             LogicalThread<?> holder = start(() -> desk.drainAndSpoil(name));
             desk.await(name);
-            Throwable failure = catchThrowable(start(() -> desk.addUnderALock(name))::join);
+            start(() -> desk.addUnderALock(name)).join(EVENTUALLY);
             assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
-            if (failure == null) {
-                assertThat(desk.show()).contains("free");
-            } else {
-                assertThat(failure).cause().isInstanceOfAny(ThreadFailedError.class, RefusedError.class);
-            }
+            assertThat(desk.show()).contains("free");
         }
     }
 
@@ -424,41 +398,27 @@ class RacingWritesTest {
         assertThat(desk().show()).doesNotContain("free");
     }
 
+    /** The part is in a local variable, was in a list that the call has emptied, is on the stack, or only a stream has it. */
     @Test
-    void aChangeToAPartFromBeforeAReleaseIsRefusedWhileTheNextHolderStays() throws Exception {
-        assertRefusedBesideAHolder(() -> desk().ship(gate));
+    void aChangeToAPartFromBeforeAReleaseStays() throws Exception {
+        List<BiConsumer<Desk, String>> ways =
+                List.of(Desk::ship, Desk::shipAll, Desk::shipWithASerial, Desk::shipInAStream);
+        for (BiConsumer<Desk, String> way : ways) {
+            String name = gate + ways.indexOf(way);
+            Desk desk = Weft.get(Desk.class, name);
+            LogicalThread<?> writer = start(() -> way.accept(desk, name));
+            desk.await(name);
+            Box pause = Box.fresh();
+            LogicalThread<?> holder = hold(desk, pause);
+            desk.open(name);
+            writer.join(EVENTUALLY);
+            undo(holder, pause);
+            assertThat(desk.show()).isEqualTo("{}[][]{held=shipped 0, old=shipped 1}null");
+        }
     }
 
     @Test
-    void soIsOneToAPartThatTheCallHasLetGoOf() throws Exception {
-        assertRefusedBesideAHolder(() -> desk().shipAll(gate));
-    }
-
-    @Test
-    void soIsOneToAPartThatWasOnTheStack() throws Exception {
-        assertRefusedBesideAHolder(() -> desk().shipWithASerial(gate));
-    }
-
-    @Test
-    void soIsOneToAPartThatOnlyOtherCodeHad() throws Exception {
-        assertRefusedBesideAHolder(() -> desk().shipInAStream(gate));
-    }
-
-    private void assertRefusedBesideAHolder(Work work) throws InterruptedException {
-        LogicalThread<?> writer = start(work);
-        desk().await(gate);
-        Box pause = Box.fresh();
-        LogicalThread<?> holder = hold(desk(), pause);
-        desk().open(gate);
-        assertThatThrownBy(() -> writer.join(EVENTUALLY))
-                .cause()
-                .isInstanceOf(RefusedError.class)
-                .hasMessageContaining("Desk.orders");
-        undo(holder, pause);
-    }
-
-    @Test
-    void aCallThatOnlyReadsSuchAPartIsNotRefused() throws Exception {
+    void aCallThatOnlyReadsSuchAPartSavesNothing() throws Exception {
         LogicalThread<String> reader = Weft.start(() -> desk().describe(gate));
         desk().await(gate);
         Box pause = Box.fresh();
@@ -470,7 +430,7 @@ class RacingWritesTest {
     }
 
     @Test
-    void norIsOneThatUsesATransientField() throws Exception {
+    void norDoesOneThatUsesATransientField() throws Exception {
         LoggingDesk desk = Weft.get(LoggingDesk.class, gate);
         LogicalThread<?> writer = start(() -> desk.logAndOrder(gate));
         desk.await(gate);
@@ -489,7 +449,7 @@ class RacingWritesTest {
     }
 
     @Test
-    void aPausedCallsChangeThatTheNextHolderCouldNotSaveIsRefused() throws Exception {
+    void aPausedCallsChangeThatTheNextHolderCouldNotSaveStays() throws Exception {
         Box writersPause = Box.fresh();
         LogicalThread<?> writer = start(() -> desk().shipAndPause(writersPause));
         writersPause.awaitCount(1);
@@ -500,7 +460,8 @@ class RacingWritesTest {
         desk().open(gate);
         spoiler.join(EVENTUALLY);
         writersPause.add(1);
-        assertThatThrownBy(() -> writer.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        writer.join(EVENTUALLY);
         undo(holder, pause);
+        assertThat(desk().show()).contains("old=shipped 1");
     }
 }

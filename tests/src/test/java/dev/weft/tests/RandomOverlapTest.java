@@ -20,7 +20,9 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -29,7 +31,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A holder and calls without the monitor change one graph, which has cycles and shared lists. The
- * holder releases, is refused or dies, and then the object fails over. A plain copy of the graph says what must be left.
+ * holder releases, is refused or dies, and then the object fails over. A plain copy of the graph says what may be left: all
+ * the calls' changes, and the holder's up to one of those calls or not at all.
  * The environment variable OVERLAP_BATCHES, such as {@code 0-19}, chooses other batches of seeds.
  */
 @OnCluster(minutes = 30)
@@ -113,7 +116,9 @@ class RandomOverlapTest {
         }
 
         private Knot find(Path path) {
-            return path.root < 0 ? new Knot(path.id) : from(path.root).get(path.id);
+            return path.root < 0
+                    ? new Knot(path.id)
+                    : Optional.ofNullable(from(path.root).get(path.id)).orElseThrow();
         }
 
         void apply(List<Change> changes) {
@@ -233,7 +238,10 @@ class RandomOverlapTest {
         final SharedGraph graph;
         final Feed feed;
         final List<Change> all = new ArrayList<>();
-        final List<Change> kept = new ArrayList<>();
+
+        /** Each is what stays if the holder is undone: for no call, and for each, as the last to have saved all. */
+        final List<List<Change>> mayStay = new ArrayList<>();
+
         int numbers = ROOTS;
         LogicalThread<?> holder;
 
@@ -267,15 +275,15 @@ class RandomOverlapTest {
             return this;
         }
 
-        void spoil() throws InterruptedException {
+        void spoil() throws Exception {
             feed.give(Feed.End.SPOIL);
             assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
-            all.retainAll(kept);
+            check();
         }
 
         private void keepAll() {
-            kept.clear();
-            kept.addAll(all);
+            mayStay.clear();
+            mayStay.add(new ArrayList<>(all));
         }
 
         private void overlap() throws InterruptedException {
@@ -289,7 +297,10 @@ class RandomOverlapTest {
                     feed.give(draw(HELD, 1 + random.nextInt(4)).toArray(new Change[0]));
                     feed.awaitTaker();
                 } else {
-                    graph.apply(draw(FREE, 1 + random.nextInt(4)));
+                    List<Change> changes = draw(FREE, 1 + random.nextInt(4));
+                    graph.apply(changes);
+                    mayStay.forEach(kept -> kept.addAll(changes));
+                    mayStay.add(new ArrayList<>(all));
                 }
             }
         }
@@ -298,25 +309,18 @@ class RandomOverlapTest {
             List<Change> changes = new ArrayList<>();
             for (int i = 0; i < count; i++) {
                 Verb verb = Verb.values()[random.nextInt(Verb.values().length)];
-                Path object = random.nextInt(3) == 0 ? new Path(-1, numbers++) : path(side);
-                Change change = new Change(side, verb, path(side), object, numbers++);
+                Path object = random.nextInt(3) == 0 ? new Path(-1, numbers++) : path();
+                Change change = new Change(side, verb, path(), object, numbers++);
                 changes.add(change);
                 all.add(change);
-                if (side == FREE) {
-                    kept.add(change);
-                }
             }
             return changes;
         }
 
-        /** A call without the monitor uses only knots that it would also find if the holder had not come. */
-        private Path path(int side) {
+        private Path path() {
             int root = random.nextInt(ROOTS);
             List<Integer> ids = new ArrayList<>(replay(all).from(root).keySet());
-            if (side == FREE) {
-                ids.retainAll(replay(kept).from(root).keySet());
-            }
-            return ids.isEmpty() ? path(side) : new Path(root, ids.get(random.nextInt(ids.size())));
+            return new Path(root, ids.get(random.nextInt(ids.size())));
         }
 
         private static Graph replay(List<Change> changes) {
@@ -325,15 +329,28 @@ class RandomOverlapTest {
             return plain;
         }
 
+        /** With no holder there. From then on, only what was found may stay. */
         void check() throws Exception {
-            assertThat(retrying(graph::showLocked))
-                    .as("seed " + seed)
-                    .isEqualTo(replay(kept).show());
+            String found = retrying(graph::showLocked);
+            List<Change> stayed = mayStay.stream()
+                    .filter(kept -> gives(kept, found))
+                    .findFirst()
+                    .orElseThrow(() -> new AssertionError("seed " + seed + " left" + found));
+            all.retainAll(stayed);
+            keepAll();
+        }
+
+        private static boolean gives(List<Change> changes, String state) {
+            try {
+                return replay(changes).show().equals(state);
+            } catch (NoSuchElementException e) {
+                return false; // a call has used a knot that only the holder had put there
+            }
         }
     }
 
     @Test
-    void theCallsChangesStayAndAnUndoneHoldersDoNot() throws Exception {
+    void theCallsChangesStayAndAHoldIsCutOnlyAtOne() throws Exception {
         for (int batch = Integer.parseInt(BATCHES[0]); batch <= Integer.parseInt(BATCHES[1]); batch++) {
             String tag = "{" + batch + "}";
             List<Case> cases = new ArrayList<>();

@@ -2,12 +2,17 @@ package dev.weft.sim.load;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
+import dev.weft.model.StateDiff;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The runtime's view of the application. A request names a step, and a reply is empty or names what was thrown. */
 final class FakeApplication implements Application {
@@ -70,13 +75,20 @@ final class FakeApplication implements Application {
     }
 
     @Override
-    public byte[] saveFields(Object body, byte[] base, long fields) {
-        return Body.read(base).take((Body) body, fields).toBytes();
-    }
+    public StateDiff compare(Object body, byte[] state) {
+        return new StateDiff() {
+            @Override
+            public long differing(long fields) {
+                return LongStream.of(Body.GUARDED, Body.UNGUARDED)
+                        .filter(field -> !Arrays.equals(state, save(field & fields, Map.of())))
+                        .sum();
+            }
 
-    @Override
-    public long concurrentFields(Object body) {
-        return 0;
+            @Override
+            public byte[] save(long fields, Map<Integer, @Nullable Object> values) {
+                return Body.read(state).take((Body) body, fields).toBytes();
+            }
+        };
     }
 
     @Override

@@ -142,7 +142,7 @@ final class Interpreter {
         }
         Write write = workload.newWrite(old, step.plan);
         hold(step).writes.add(write);
-        Objects.requireNonNull(frame).written |= Body.GUARDED;
+        Objects.requireNonNull(frame).assigning(Body.GUARDED);
         state().guarded = write.id;
         state().permits += permits;
     }
@@ -153,7 +153,7 @@ final class Interpreter {
         Write write = workload.newWrite(old, step.plan);
         write.released = true;
         Objects.requireNonNull(step.parent).writes.add(write);
-        Objects.requireNonNull(frame).written |= Body.UNGUARDED;
+        Objects.requireNonNull(frame).assigning(Body.UNGUARDED);
         state().unguarded = write.id;
     }
 

@@ -19,6 +19,9 @@ public @interface OnCluster {
     /** For every process. */
     String[] jvmOptions() default {};
 
+    /** One class of each library that is part of the application, and so is woven. */
+    Class<?>[] libraries() default {};
+
     /** How long one test may take. */
     int minutes() default 4;
 }

@@ -2,8 +2,10 @@ package dev.weft.tests.harness;
 
 import dev.weft.local.ClusterSpec;
 import java.lang.reflect.Method;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
@@ -17,8 +19,10 @@ final class OnClusterExtension implements BeforeAllCallback, InvocationIntercept
     public void beforeAll(ExtensionContext context) throws InterruptedException {
         Class<?> type = context.getRequiredTestClass();
         OnCluster wanted = type.getAnnotation(OnCluster.class);
-        ClusterSpec spec =
-                ClusterSpec.of(wanted.nodes(), List.of(TestCluster.APP)).withJvmOptions(List.of(wanted.jvmOptions()));
+        List<Path> app = Stream.concat(Stream.of(type), Stream.of(wanted.libraries()))
+                .map(TestCluster::locationOf)
+                .toList();
+        ClusterSpec spec = ClusterSpec.of(wanted.nodes(), app).withJvmOptions(List.of(wanted.jvmOptions()));
         context.getStore(NAMESPACE).put(TestCluster.class, TestCluster.start(type.getSimpleName(), spec));
     }
 

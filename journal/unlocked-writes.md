@@ -1,0 +1,86 @@
+# Writes made without the monitor
+
+**Problem.** A holder pops a stack, and a call without the monitor pushes onto what is left. We wanted three things: to undo
+the pop if the holder fails, to save the push when its call returns, and not to make that call wait. No algorithm gives all three.
+Merging the two threads' changes hid the choice, and then made it with a 1 s timer. It had about ten lost-write bugs, and each new check found another.
+
+## Which wish to give up
+
+Two rules were built as prototypes and run on 4 shared cores, once each. Holders stayed up to 6 s.
+
+| program | merging | shared fate: wait up to 4 s | save the object whole |
+| --- | --- | --- | --- |
+| note "cancelled" in a queue, then interrupt | 89 ms | refused | 35 ms |
+| `List.copyOf(events)` as a status | 22 ms | refused | 68 ms |
+| a cache that both fill | 39 ms | refused | 25 ms |
+| a holder takes 3 from a blocking queue | 1,084 ms | refused | 52 ms |
+| a holder joins a thread that calls back | refused | refused | 105 ms |
+| `putIfAbsent` finds an undone holder's value | **key lost** | fails | kept |
+| a push after an undone holder emptied the stack | **two elements lost** | fails | kept |
+| `items.toString()` beside a holder that is undone | hold undone | the reader fails | **half the hold stays** |
+| a parallel stream of 2,000 under the monitor | 3.4 to 4.5 s | 0.2 to 0.3 s | 1.7 to 3.5 s |
+
+Shared fate is safe but stops correct programs: a consumer waits for any producer, which is no edge that the runtime sees, so a
+timer comes back. Under the whole save, a user who wants to wait writes `synchronized`; under shared fate, one who wants not to has no remedy.
+We chose the whole save, and mended its last two rows.
+
+| not built | why |
+| --- | --- |
+| Each concurrent operation is its own release | Tears `if (booked.add(id)) free -= n` with no second thread at all |
+| Log operations and replay them | They take lambdas, and have returned results that callers saw |
+| No undo | Every failure leaves half a hold, in fully synchronised classes too |
+| The runtime's own collections | They tell who wrote what, but not what to do when a push builds on a pop |
+
+## Telling a reader from a writer
+
+| option | why not |
+| --- | --- |
+| Marks on fields | Iterating and changing look alike. This was the prototype's `toString` row |
+| Comparing before and after | Misses `putIfAbsent` and any store of the same value, and cannot say whose a change is while the holder runs |
+| Proving methods pure at weaving time | Jackson reflects, and every `toString` writes to some buffer |
+| Watching every call without the monitor | A table look-up for each store of a route search, even with no holder there |
+
+Chosen: the write barrier reports changed objects only beside a holder, and one pass at the end says which were parts. The price is
+a save when a holder arrives beside a running call. The holder is watched too while a call has an unsaved change. Without that, a holder that polls
+an `AtomicBoolean` would be cut by the call that sets it. The flow analysis of local variables (297 lines) went: a report names the object, however the code got it.
+
+An assigned value is recorded at the store, since the holder may overwrite the field before the call saves.
+
+## Tasks
+
+Running a holder's parallel stream sequentially would have been safe at no cost in code, but would end the fan-out of remote calls. A frame
+for every element makes a read-only stream pay several lock operations each. So a stream's functions only carry their giver, and enter
+a frame at their first change. Wrapping the stream's spliterator would have cost less still, but comparators, combiners and stages after a sort run outside it.
+
+## Wrong guesses while merging
+
+Each was a wrong answer to "whose change is this?", which the rule no longer asks of bytes.
+
+- *That comparing finds every write.* One that repeats the holder's changes nothing, and was undone with the holder. Woven
+  stores report their place. A hook on every store was rejected, unmeasured, since it would put a call into each tight loop.
+- *That an object which was never saved can be left out.* Holder and call both ran `computeIfAbsent(key, …).add(x)`, and
+  the call's element went with the holder's new list. A change to such an object waits for the release.
+- *That the later of two writes can always stand.* In a ring, the call's index counted the holder's element, which was left
+  out. That pattern waits too. A plain counter still keeps an undone holder's step, since nothing tells it from a blind write.
+- *That the holder's changes stay under the fields that it used.* A call moved a changed object to another field, where
+  the undoing did not look. `RandomOverlapTest` found it at seed 471, and at seed 5292 the same for a link that a call had cut.
+- *That a blocked call has nothing unsaved.* One that queued to save a change made through an old local variable was
+  spared by an undoing, which erased the change. `BusyOverlapTest` lost an acknowledged write that way.
+- *That reflection may mark every field.* A field updater then saved all of the holder's writes.
+- *That a note may lack what cannot be written.* While a holder had an unsavable value in the state, the note covered only
+  saved objects. A call added to a queue that the holder had made, found no change, and was acknowledged.
+  `BusyOverlapTest` lost a write that way, after many runs that had passed.
+- *That an unchanged field has no unsaved change.* A call added to a queue, and the holder took the element out before the
+  call saved. The queue equalled its saved self, and the element went with the holder's undoing. `BusyTakersTest` lost
+  dozens of 4,000 writes in one round. No earlier test had let anyone take anything out.
+- *That a blocking call has made its change before it blocks.* `offer` with a timeout adds after the frame's save, and the
+  holder can take the element before the frame runs again. `BusyTakersTest` lost one write that way, in one of three runs on
+  two cores. So did a helper method that called another object and then added.
+- *That an atomic is one more place where the later value can stand.* A push onto a stack in an `AtomicReference` saved the
+  holder's emptying of it, and an outside check lost 411 acknowledged pushes in 25 s. Such an update waits for the release.
+  If the holder stays for over a second, the loss remains.
+- *That queues grow only at the end.* A push on a deque passed for a reordering, so after a second it saved the holder's pop.
+  A deque is lined up from its other end too.
+- *That a blocking call can change only a field's own queue.* A `put` into a queue in a plain map came between the frame's
+  save and its next note, and was never saved.
+- *That a snapshot may give up waiting after 50 ms.* A thread in a longer sort was then saved with elements doubled and missing.

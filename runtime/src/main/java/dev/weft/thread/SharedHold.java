@@ -1,0 +1,43 @@
+package dev.weft.thread;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of one hold during which calls without the monitor have changed the object. It ends with the hold. */
+final class SharedHold {
+    /**
+     * Null unless the holder's changes are known exactly. They are then in {@link #changed} or in this log. Without it,
+     * every field that the holder has marked counts as changed.
+     */
+    volatile @Nullable ChangeLog log;
+
+    /** The fields that the holder is known to have changed. For the cell's saver. */
+    long changed;
+
+    /** By bit number: the last value that a call gave each field, which the holder may since have overwritten. */
+    private final Map<Integer, @Nullable Object> values = new HashMap<>();
+
+    synchronized void remember(long field, @Nullable Object value) {
+        values.put(Long.numberOfTrailingZeros(field), value);
+    }
+
+    synchronized void forget(long fields) {
+        values.keySet().removeIf(bit -> (fields & (1L << bit)) != 0);
+    }
+
+    /** The values that are known, of these fields. */
+    synchronized Map<Integer, @Nullable Object> valuesOf(long fields) {
+        Map<Integer, @Nullable Object> some = new HashMap<>(values);
+        some.keySet().removeIf(bit -> (fields & (1L << bit)) == 0);
+        return some;
+    }
+
+    static long fieldsOf(Map<Integer, @Nullable Object> values) {
+        long fields = 0;
+        for (int bit : values.keySet()) {
+            fields |= 1L << bit;
+        }
+        return fields;
+    }
+}

@@ -1,0 +1,145 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import dev.weft.model.StateDiff;
+import java.util.ArrayList;
+import java.util.Hashtable;
+import java.util.List;
+import java.util.Objects;
+import java.util.Vector;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps snapshots away from containers that the JDK is in the middle of updating. A thread can stop there only in a
+ * callback, such as the comparator of a sort, so the weaver brackets the calls that have one.
+ */
+final class Updates {
+    /** {@code tears} is false if the container is whole during the callback, and only must not be refilled. */
+    record Update(Object container, boolean tears, @Nullable Update outer) {}
+
+    /** A snapshot has found this frame in its way, and must be tried again later. */
+    static final class Midway extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final transient Frame frame;
+
+        Midway(Frame frame) {
+            super(null, null, false, false);
+            this.frame = frame;
+        }
+    }
+
+    private final Site site;
+
+    Updates(Site site) {
+        this.site = site;
+    }
+
+    /** The frames that are in an update. For the saver, while the object is frozen. */
+    static List<Frame> of(Cell cell) {
+        Strand saver = cell.saver;
+        Strand first = cell.active;
+        if (saver == null
+                || (cell.pausedInUpdates == 0
+                        && (first == null || (first == saver && saver.nextActive == null))
+                        && (saver.frame == null || saver.frame.update == null))) {
+            return List.of();
+        }
+        List<Frame> frames = new ArrayList<>();
+        try (var _ = saver.site.loop.lock()) {
+            if (cell.pausedInUpdates > 0) {
+                frames.addAll(cell.frames());
+            }
+            for (Strand other = cell.active; other != null; other = other.nextActive) {
+                frames.add(other.frame);
+            }
+        }
+        frames.removeIf(frame -> frame == null || frame.update == null);
+        return frames;
+    }
+
+    /** Whether even a look at the state might wait for a lock that a stopped thread has. */
+    static boolean anyLocksItsContainer(Cell cell) {
+        return of(cell).stream().anyMatch(Updates::locksItsContainer);
+    }
+
+    private static boolean locksItsContainer(Frame frame) {
+        return frame.strand != frame.cell.saver
+                && containers(frame, false).stream().anyMatch(Updates::isLockedByReaders);
+    }
+
+    @SuppressWarnings("JdkObsolete")
+    private static boolean isLockedByReaders(Object container) {
+        return container instanceof BlockingQueue || container instanceof Vector || container instanceof Hashtable;
+    }
+
+    /** Whether the frame must put off its own saves. */
+    static boolean isMidway(Frame frame) {
+        return frame.update != null && !containers(frame, true).isEmpty();
+    }
+
+    /** Comes before any look at the live state. */
+    static void requireReadable(Cell cell) {
+        for (Frame frame : of(cell)) {
+            if (locksItsContainer(frame)) {
+                throw inTheWay(frame);
+            }
+        }
+    }
+
+    /** Comes before these fields are saved. */
+    static void requireWhole(Cell cell, StateDiff diff, long fields) {
+        for (Frame frame : of(cell)) {
+            if ((diff.fieldsWith(containers(frame, true), 0, frame.touched()) & fields) != 0) {
+                throw inTheWay(frame);
+            }
+        }
+    }
+
+    private static RuntimeException inTheWay(Frame frame) {
+        if (needs(frame, Objects.requireNonNull(frame.cell.saver))) {
+            throw new RefusedError("cannot save " + frame.cell.ref + ": one of its collections is in the middle of an"
+                    + " update, such as a sort, whose callback takes the monitor. Make the method that updates it"
+                    + " synchronized.");
+        }
+        return new Midway(frame);
+    }
+
+    /** The containers that the frame is updating, or only those that may be torn. */
+    static List<Object> containers(Frame frame, boolean torn) {
+        List<Object> containers = new ArrayList<>();
+        for (Update update = frame.update; update != null; update = update.outer) {
+            if (update.tears || !torn) {
+                containers.add(update.container);
+            }
+        }
+        return containers;
+    }
+
+    /** Waits until the frame has gone on, or cannot. */
+    static void await(Strand saver, Frame frame) {
+        Update update = frame.update;
+        while (update != null && update == frame.update && !needs(frame, saver)) {
+            saver.pause(Limits.MILLI);
+        }
+    }
+
+    private static boolean needs(Frame frame, Strand saver) {
+        Cell awaited = frame.strand.awaited;
+        return frame.strand == saver || (awaited != null && awaited.holder == saver);
+    }
+
+    /** A dead thread's error has ended an update midway. Outside a hold, no undoing would come before the next save. */
+    void brokenOff(Frame frame, Update update) {
+        byte[] state = frame.cell.state();
+        if (update.tears
+                && !frame.isInHold()
+                && state != null
+                && site.app.wasPart(frame.body(), state, update.container)) {
+            try (var _ = site.loop.lock()) {
+                site.cells.discard(frame.cell, "a thread failed in the middle of an update in " + frame.cell.ref);
+            }
+        }
+    }
+}

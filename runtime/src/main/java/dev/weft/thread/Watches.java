@@ -1,0 +1,186 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.StateDiff;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns who changes what while a holder and calls without the monitor are in one object. A frame with a {@link
+ * ChangeLog} is <em>watched</em>, and its thread is armed in the {@link Barrier}.
+ *
+ * <p>A call is watched while it runs beside a holder. The holder is watched from just before such a call first changes
+ * the state until that is saved; what it had changed until then is found by comparing. Whoever is not watched counts as
+ * having changed all that it has marked, so a watch only ever spares a whole save.
+ */
+final class Watches {
+    private final Loop loop;
+    private final Application app;
+
+    Watches(Loop loop, Application app) {
+        this.loop = loop;
+        this.app = app;
+    }
+
+    /** Under the lock. The frame is its thread's innermost, and has no unsaved change but those that it owes. */
+    static void begin(Frame frame) {
+        if (frame.log == null) {
+            frame.log = new ChangeLog();
+            frame.cell.watched++;
+            Barrier.arm(Objects.requireNonNull(frame.strand.thread));
+        }
+    }
+
+    /** Under the lock, for the frame's own thread. From now on its marks count again. */
+    static void end(Frame frame) {
+        ChangeLog log = frame.log;
+        if (log != null) {
+            frame.owed |= log.isEmpty() ? 0 : frame.touched() | log.assigned();
+            frame.log = null;
+            frame.cell.watched--;
+            Barrier.disarm(Thread.currentThread());
+        }
+    }
+
+    void changing(Frame frame, @Nullable Object target) {
+        if (frame.strand.snapshots > 0) {
+            return; // the code runs for a save or an undoing
+        }
+        ChangeLog log = logOf(frame);
+        if (target != null && log != null && log == frame.log && !log.has(target) && isSavedPart(frame, target)) {
+            watchHolder(frame);
+        }
+        // A snapshot empties the log, so the report must come after the last one that precedes the change.
+        do {
+            log = logOf(frame);
+            if (log != null) {
+                log.add(target);
+            }
+        } while (frame.strand.keepOut());
+        if (frame.isUndone() && (target == null || app.isPart(frame.body(), target))) {
+            throw Objects.requireNonNull(frame.group).refusal();
+        }
+    }
+
+    void assigning(Frame frame, long field, @Nullable Object value) {
+        if (field < 0) {
+            assigningUnseen(frame, field); // the last bit stands for many fields
+        } else {
+            assign(frame, field, value, true);
+        }
+    }
+
+    void assigningUnseen(Frame frame, long fields) {
+        assign(frame, fields, null, false);
+    }
+
+    private void assign(Frame frame, long fields, @Nullable Object value, boolean seen) {
+        if (frame.strand.snapshots > 0) {
+            return;
+        }
+        ChangeLog log = logOf(frame);
+        if (log != null && log == frame.log && (!app.isPlain(value) || (fields & frame.read & held(frame.cell)) != 0)) {
+            watchHolder(frame);
+        }
+        do {
+            log = logOf(frame);
+            SharedHold hold = frame.isInHold() ? null : log == null ? frame.cell.sharedHold : holdOf(frame.cell);
+            if (hold != null && seen) {
+                hold.remember(fields, value);
+            } else if (hold != null) {
+                hold.forget(fields);
+            }
+            if (log != null) {
+                log.assign(fields);
+            }
+        } while (frame.strand.keepOut());
+        if (frame.isUndone()) {
+            throw Objects.requireNonNull(frame.group).refusal();
+        }
+    }
+
+    /** Where the frame's changes go, if anywhere. A watch that is no longer needed ends here. */
+    private @Nullable ChangeLog logOf(Frame frame) {
+        if (frame.log == null) {
+            return null;
+        }
+        ChangeLog log = neededLog(frame);
+        if (log != null || frame.isUndone()) {
+            return log;
+        }
+        try (var _ = loop.lock()) {
+            log = neededLog(frame);
+            if (log == null) {
+                end(frame);
+            }
+            return log;
+        }
+    }
+
+    private static @Nullable ChangeLog neededLog(Frame frame) {
+        SharedHold hold = frame.cell.sharedHold;
+        return frame.isInHold() ? (hold == null ? null : hold.log) : frame.cell.holder == null ? null : frame.log;
+    }
+
+    private boolean isSavedPart(Frame frame, Object target) {
+        SharedHold hold = frame.cell.sharedHold;
+        byte[] state = frame.cell.state();
+        return (hold == null || hold.log == null) && state != null && app.wasPart(frame.body(), state, target);
+    }
+
+    private long held(Cell cell) {
+        try (var _ = loop.lock()) {
+            return cell.unreleased();
+        }
+    }
+
+    private @Nullable SharedHold holdOf(Cell cell) {
+        try (var _ = loop.lock()) {
+            if (cell.sharedHold == null && cell.holder != null) {
+                cell.sharedHold = new SharedHold();
+            }
+            return cell.sharedHold;
+        }
+    }
+
+    /** For a call that is about to change the state. If this is skipped or fails, the holder's marks count. */
+    private void watchHolder(Frame frame) {
+        Strand strand = frame.strand;
+        Cell cell = frame.cell;
+        SharedHold hold = holdOf(cell);
+        if (hold == null || hold.log != null || strand.death != null || !cell.maySave(frame)) {
+            return;
+        }
+        try {
+            strand.await(() -> Snapshots.claim(strand, cell));
+            try {
+                Snapshots.freeze(strand, cell);
+                if (hold == cell.sharedHold && hold.log == null && !Updates.anyLocksItsContainer(cell)) {
+                    compareAndWatch(frame, hold);
+                }
+            } finally {
+                Snapshots.finish(cell);
+            }
+        } catch (ThreadFailedError e) {
+            Objects.requireNonNull(strand.death).thrown = false; // a store is no place to throw; its next poll is
+        }
+    }
+
+    private void compareAndWatch(Frame frame, SharedHold hold) {
+        Cell cell = frame.cell;
+        long unknown = held(cell) & ~hold.changed;
+        if (unknown != 0) {
+            StateDiff diff = app.compare(frame.body(), Objects.requireNonNull(cell.state()));
+            hold.changed |= diff.differing(unknown);
+        }
+        try (var _ = loop.lock()) {
+            hold.log = new ChangeLog();
+            for (Frame other = cell.frames; other != null; other = other.next) {
+                if (other.isInHold() && other == other.strand.frame && !other.paused) {
+                    begin(other);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,627 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weft.LogicalThread;
+import dev.weft.PerProcess;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.ObjectMapper;
+
+/**
+ * The rule for calls without the monitor. Each holder first sets {@code half}, and stays until the calls beside it have
+ * returned, so one that waited for it would never end. Then it is undone, and {@code half} shows whether it was saved.
+ */
+@OnCluster(libraries = {ObjectMapper.class, JsonParser.class, JsonProperty.class})
+class BesideAHolderTest {
+    /** What threads meet at on one node, without the runtime knowing. */
+    private static final class Gates {
+        private static final Map<String, CountDownLatch> ALL = new ConcurrentHashMap<>();
+        private static final Map<String, CompletableFuture<String>> OUTCOMES = new ConcurrentHashMap<>();
+        private static final ExecutorService POOL = Executors.newCachedThreadPool();
+        private static final ObjectMapper JSON = new ObjectMapper();
+
+        static CountDownLatch named(String name) {
+            return ALL.computeIfAbsent(name, _ -> new CountDownLatch(1));
+        }
+
+        static CompletableFuture<String> outcome(String name) {
+            return OUTCOMES.computeIfAbsent(name, _ -> new CompletableFuture<>());
+        }
+
+        /** No interrupt ends it, as with code that is stuck in a library. */
+        static void stopAt(String name) {
+            named(name + " reached").countDown();
+            outcome(name + " open").join();
+        }
+    }
+
+    static final class Item {
+        public int level;
+
+        @Override
+        public String toString() {
+            return "level " + level;
+        }
+    }
+
+    enum Hold {
+        NOTHING,
+        HITS,
+        EVENT,
+        PROGRESS,
+        CACHE,
+        TAKE_THREE,
+        JOIN_A_THREAD,
+        MOVE_THE_STACK,
+        LOCKED_LIST,
+        ITEMS,
+        READ_EVERYTHING,
+        SPIN,
+        ASSIGN,
+        ORDER_OF_USE,
+        STREAM,
+        STREAM_OF_PARTS,
+        EXECUTOR,
+        TASK_CALLS_BY_HANDLE,
+        LATE_TASK,
+        LATE_CALL,
+        SORT,
+        HEAP
+    }
+
+    @Shared
+    static class Planner {
+        private int half;
+        private volatile boolean cancelled;
+        private int hits;
+        private String note = "saved";
+        private List<String> tags = new ArrayList<>();
+        private final AtomicBoolean stop = new AtomicBoolean();
+        private final AtomicInteger progress = new AtomicInteger();
+        private final Queue<String> events = new ConcurrentLinkedQueue<>();
+        private final Map<String, String> cache = new ConcurrentHashMap<>();
+        private final BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
+        private final AtomicReference<List<String>> stack = new AtomicReference<>(List.of("a", "b"));
+        private final Lock lock = new ReentrantLock();
+        private final List<String> done = new ArrayList<>();
+        private final Set<String> names = new HashSet<>(Set.of("a"));
+        private final Map<String, String> recent = new LinkedHashMap<>(4, 1, true);
+        private final List<Item> items = new ArrayList<>(List.of(new Item(), new Item()));
+        private final long[] squares = new long[2_000];
+        private final List<Integer> numbers = new ArrayList<>();
+        private final Queue<Integer> heap = new PriorityQueue<>(Comparator.comparing(Planner::stopAtSeven));
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        Planner() {
+            recent.put("old", "");
+            recent.put("new", "");
+            IntStream.range(0, 200).forEach(i -> numbers.add(i * 37 % 200));
+        }
+
+        synchronized void hold(Hold what, Box pause) throws Exception {
+            half = 1;
+            work(what, pause);
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        private void work(Hold what, Box pause) throws Exception {
+            String key = Weft.keyOf(this);
+            switch (what) {
+                case NOTHING -> {}
+                case HITS -> hits += 10;
+                case EVENT -> events.add("planning");
+                case PROGRESS -> progress.incrementAndGet();
+                case CACHE -> cache.put("held", "by the holder");
+                case TAKE_THREE -> {
+                    Gates.named(key + " reached").countDown();
+                    for (int i = 0; i < 3; i++) {
+                        done.add(inbox.take());
+                    }
+                }
+                case JOIN_A_THREAD ->
+                    Thread.ofPlatform().start(() -> addLocked("thread")).join();
+                case MOVE_THE_STACK -> done.addAll(stack.getAndSet(List.of()));
+                case LOCKED_LIST -> addLocked("held");
+                case ITEMS -> {
+                    items.getFirst().level++;
+                    items.add(new Item());
+                    names.add("held");
+                }
+                case READ_EVERYTHING -> note = read() + events + progress.get() + hits;
+                case SPIN -> {
+                    Gates.named(key + " reached").countDown();
+                    while (!stop.get()) {
+                        items.getFirst().level++;
+                    }
+                }
+                case ASSIGN -> {
+                    cancelled = true;
+                    note = "held";
+                    tags.add("held");
+                }
+                case ORDER_OF_USE -> recent.put("held", "");
+                case STREAM -> IntStream.range(0, squares.length).parallel().forEach(i -> squares[i] = (long) i * i);
+                case STREAM_OF_PARTS -> {
+                    IntStream.range(0, 2_000).forEach(_ -> items.add(new Item()));
+                    items.stream().map(item -> item.level++).parallel().toList();
+                    items.parallelStream().forEach(item -> item.level++);
+                }
+                case EXECUTOR -> {
+                    List<String> alias = done;
+                    Gates.POOL.submit(() -> alias.add("task")).get();
+                    Gates.POOL.submit(() -> hits++).get();
+                    Gates.POOL.invokeAll(List.of(() -> alias.add("one of all")));
+                }
+                case TASK_CALLS_BY_HANDLE ->
+                    Gates.POOL
+                            .submit(() -> Weft.get(Planner.class, key).addLocked("task"))
+                            .get();
+                case LATE_TASK -> {
+                    List<String> alias = done;
+                    later(key, () -> {
+                        alias.add("early");
+                        Gates.stopAt(key);
+                        alias.add("late");
+                    });
+                }
+                case LATE_CALL ->
+                    later(key, () -> {
+                        Gates.stopAt(key);
+                        Weft.get(Planner.class, key).addLocked("late");
+                    });
+                case SORT -> {
+                    events.add("planning");
+                    int[] steps = {0};
+                    numbers.sort((one, other) -> {
+                        if (++steps[0] == 1_100) {
+                            Gates.stopAt(key);
+                        }
+                        return one - other;
+                    });
+                }
+                case HEAP -> {
+                    events.add("planning");
+                    IntStream.of(7, 8, 9, 10, 11).forEach(heap::add);
+                    STOPS.set(key);
+                    heap.add(1);
+                }
+            }
+        }
+
+        @PerProcess
+        private static final ThreadLocal<String> STOPS = new ThreadLocal<>();
+
+        private static int stopAtSeven(int number) {
+            if (number == 7 && STOPS.get() != null) {
+                Gates.stopAt(STOPS.get());
+            }
+            return number;
+        }
+
+        private static void later(String key, Runnable task) throws InterruptedException {
+            Gates.POOL.submit(() -> {
+                try {
+                    task.run();
+                    Gates.outcome(key).complete("done");
+                } catch (Throwable e) {
+                    Gates.outcome(key).complete(e.toString());
+                    throw e;
+                }
+            });
+            Gates.named(key + " reached").await();
+        }
+
+        void cancel() {
+            cancelled = true;
+        }
+
+        void hit() {
+            hits++;
+        }
+
+        void stop() {
+            stop.set(true);
+        }
+
+        void log(String event) {
+            events.add(event);
+        }
+
+        List<String> status() {
+            return List.copyOf(events);
+        }
+
+        int progress() {
+            return progress.get();
+        }
+
+        void advance() {
+            progress.incrementAndGet();
+        }
+
+        String cached(String key, Box source) {
+            return cache.computeIfAbsent(key, _ -> "from " + source.count());
+        }
+
+        String putIfAbsent(String key) {
+            return cache.putIfAbsent(key, "by the call");
+        }
+
+        void produce(String job) throws InterruptedException {
+            inbox.put(job);
+        }
+
+        void push(String top) {
+            stack.updateAndGet(below -> below.isEmpty() ? List.of(top) : List.of());
+        }
+
+        void addLocked(String entry) {
+            lock.lock();
+            try {
+                done.add(entry);
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        void assign(String text) {
+            cancelled = true;
+            note = text;
+            List<String> fresh = new ArrayList<>();
+            fresh.add(text);
+            tags = fresh;
+        }
+
+        void dropByIterator() {
+            var each = names.iterator();
+            while (each.hasNext()) {
+                if (each.next().equals("a")) {
+                    each.remove();
+                }
+            }
+        }
+
+        void lookUp() {
+            recent.get("old");
+        }
+
+        /** Every way to read, most of which change some object of their own. */
+        String read() throws Exception {
+            StringBuilder text = new StringBuilder(items.toString());
+            for (Item item : items) {
+                text.append(item.level);
+            }
+            List<Item> copy = new ArrayList<>(items);
+            copy.sort(Comparator.comparing(item -> item.level));
+            Collections.reverse(copy);
+            copy.removeIf(item -> item.level == 0);
+            Deque<String> taken = new ArrayDeque<>();
+            names.forEach(taken::add);
+            Map<Integer, List<Item>> byLevel = items.stream()
+                    .collect(Collectors.groupingBy(item -> item.level, TreeMap::new, Collectors.toList()));
+            return text + " " + copy + taken.size() + byLevel + Gates.JSON.writeValueAsString(items);
+        }
+
+        String readAround(String gate) throws Exception {
+            List<Item> alias = items;
+            Gates.stopAt(gate);
+            return alias.size() + read();
+        }
+
+        /** A task of this object's, beside a hold that it is no part of. */
+        void helpElsewhere(Planner other) throws Exception {
+            Gates.POOL.submit(other::hit).get();
+            IntStream.range(0, 100).parallel().forEach(i -> squares[i]++);
+        }
+
+        void await(String gate) throws InterruptedException {
+            Gates.named(gate + " reached").await();
+        }
+
+        void open(String gate) {
+            Gates.outcome(gate + " open").complete("");
+        }
+
+        String outcome(String name) throws Exception {
+            return Gates.outcome(name).get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        /** The half, and then each field that is not as it was made. */
+        synchronized String show() {
+            Map<String, Object> fields = new TreeMap<>();
+            fields.put("cancelled", cancelled ? true : "");
+            fields.put("hits", hits == 0 ? "" : hits);
+            fields.put("note", note.equals("saved") ? "" : note);
+            fields.put("stop", stop.get() ? true : "");
+            fields.put("progress", progress.get() == 0 ? "" : progress);
+            fields.put("stack", stack.get().equals(List.of("a", "b")) ? "" : stack.get() + "!");
+            fields.put("names", names.equals(Set.of("a")) ? "" : names + "!");
+            fields.put("recent", recent.keySet().toString().equals("[old, new]") ? "" : recent.keySet());
+            fields.put(
+                    "items",
+                    items.size() == 2 && items.getFirst().level + items.getLast().level == 0 ? "" : items.size());
+            fields.put("squares", Arrays.stream(squares).anyMatch(square -> square != 0) ? true : "");
+            fields.put("numbers", new HashSet<>(numbers).size() == 200 ? "" : numbers);
+            fields.putAll(Map.of(
+                    "tags", tags, "events", events, "cache", new TreeMap<>(cache), "inbox", inbox, "done", done));
+            fields.put("heap", heap.stream().sorted().toList());
+            fields.values().removeIf(value -> Set.of("", "[]", "{}").contains(value.toString()));
+            return half + " " + fields;
+        }
+    }
+
+    /** One hold of a fresh object, on the same node as all others of the test. */
+    private final class Scene {
+        final String key = "{" + tag + "}" + UUID.randomUUID();
+        final Planner planner = Weft.get(Planner.class, key);
+        final Box pause = Box.fresh();
+        LogicalThread<?> holder;
+
+        Scene start(Hold what) {
+            holder = Weft.start(() -> {
+                planner.hold(what, pause);
+                return null;
+            });
+            return this;
+        }
+
+        Scene paused() throws InterruptedException {
+            pause.awaitCount(1);
+            return this;
+        }
+
+        void undo() throws InterruptedException {
+            pause.awaitCount(1);
+            pause.add(1);
+            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        }
+
+        void leaves(String state) throws InterruptedException {
+            undo();
+            isLeft(state);
+        }
+
+        void isLeft(String state) {
+            assertThat(planner.show()).isEqualTo(state);
+            expected.put(planner, state);
+        }
+    }
+
+    private interface Call {
+        void on(Planner planner) throws Exception;
+    }
+
+    private final String tag = UUID.randomUUID().toString();
+    private final Map<Planner, String> expected = new LinkedHashMap<>();
+
+    private void beside(Hold what, Call call, String state) throws Exception {
+        Scene scene = new Scene().start(what).paused();
+        call.on(scene.planner);
+        scene.leaves(state);
+    }
+
+    private void allThatWasSeenIsSaved() throws Exception {
+        Faults.kill(expected.keySet().iterator().next().node());
+        for (var each : expected.entrySet()) {
+            assertThat(retrying(each.getKey()::show)).isEqualTo(each.getValue());
+        }
+    }
+
+    @Test
+    void aReaderSavesNothing() throws Exception {
+        beside(Hold.EVENT, planner -> assertThat(planner.status()).containsExactly("planning"), "0 {}");
+        beside(Hold.PROGRESS, planner -> assertThat(planner.progress()).isOne(), "0 {}");
+        beside(Hold.ITEMS, planner -> assertThat(planner.read()).contains("level 1", "{\"level\":1}"), "0 {}");
+
+        Scene early = new Scene();
+        LogicalThread<String> reader = Weft.start(() -> early.planner.readAround(early.key));
+        early.planner.await(early.key);
+        early.start(Hold.ITEMS).paused().planner.open(early.key);
+        assertThat(reader.join(EVENTUALLY)).startsWith("3[level 1");
+        early.leaves("0 {}");
+
+        Scene busy = new Scene().start(Hold.SPIN);
+        busy.planner.await(busy.key);
+        for (int i = 0; i < 20; i++) {
+            busy.planner.read();
+        }
+        busy.planner.stop();
+        busy.leaves("0 {stop=true}");
+        allThatWasSeenIsSaved();
+    }
+
+    @Test
+    void aChangeToOtherFieldsIsSavedAlone() throws Exception {
+        beside(Hold.NOTHING, Planner::cancel, "0 {cancelled=true}");
+        beside(Hold.ITEMS, Planner::hit, "0 {hits=1}");
+        beside(Hold.ITEMS, planner -> planner.cached("k", Box.fresh()), "0 {cache={k=from 0}}");
+        beside(Hold.ASSIGN, planner -> planner.assign("call"), "0 {cancelled=true, note=call, tags=[call]}");
+        beside(Hold.ASSIGN, planner -> planner.note = "outside", "0 {note=outside}");
+        beside(
+                Hold.READ_EVERYTHING,
+                planner -> {
+                    planner.log("free");
+                    planner.advance();
+                    planner.hit();
+                    planner.dropByIterator();
+                },
+                "0 {events=[free], hits=1, names=[]!, progress=1}");
+        beside(
+                Hold.ITEMS,
+                planner -> Weft.get(Planner.class, "{" + tag + "}helped").helpElsewhere(planner),
+                "0 {hits=1}");
+        allThatWasSeenIsSaved();
+    }
+
+    @Test
+    void aChangeToTheHoldersFieldsSavesTheObjectWhole() throws Exception {
+        beside(Hold.HITS, Planner::hit, "1 {hits=11}");
+        beside(Hold.CACHE, planner -> planner.cached("k", Box.fresh()), "1 {cache={held=by the holder, k=from 0}}");
+        beside(Hold.CACHE, planner -> planner.putIfAbsent("held"), "1 {cache={held=by the holder}}");
+        beside(Hold.MOVE_THE_STACK, planner -> planner.push("c"), "1 {done=[a, b], stack=[c]!}");
+        beside(Hold.LOCKED_LIST, planner -> planner.addLocked("free"), "1 {done=[held, free]}");
+        beside(Hold.ITEMS, Planner::dropByIterator, "1 {items=3, names=[held]!}");
+        beside(Hold.ORDER_OF_USE, Planner::lookUp, "1 {recent=[new, held, old]}");
+
+        Scene cancelled = new Scene().start(Hold.EVENT).paused();
+        cancelled.planner.log("cancelled");
+        cancelled.holder.interrupt();
+        assertThatThrownBy(() -> cancelled.holder.join(EVENTUALLY)).hasCauseInstanceOf(InterruptedException.class);
+        cancelled.isLeft("1 {events=[planning, cancelled]}");
+
+        // The consumer may have a job in hand when the producer saves. Whatever is saved, the order holds.
+        Scene consumer = new Scene().start(Hold.TAKE_THREE);
+        consumer.planner.await(consumer.key);
+        for (String job : List.of("a", "b", "c")) {
+            consumer.planner.produce(job);
+        }
+        consumer.paused().planner.produce("d");
+        consumer.leaves("1 {done=[a, b, c], inbox=[d]}");
+        allThatWasSeenIsSaved();
+    }
+
+    @Test
+    void aHoldersTasksAreUndoneWithIt() throws Exception {
+        for (Hold tasks : List.of(
+                Hold.JOIN_A_THREAD, Hold.STREAM, Hold.STREAM_OF_PARTS, Hold.EXECUTOR, Hold.TASK_CALLS_BY_HANDLE)) {
+            beside(tasks, _ -> {}, "0 {}");
+        }
+        beside(Hold.EXECUTOR, Planner::hit, "1 {done=[task, one of all], hits=2}");
+        for (Hold late : List.of(Hold.LATE_TASK, Hold.LATE_CALL)) {
+            Scene scene = new Scene().start(late);
+            scene.undo();
+            scene.planner.open(scene.key);
+            assertThat(scene.planner.outcome(scene.key)).containsAnyOf("RefusedError", "ThreadFailedError");
+            scene.isLeft("0 {}");
+        }
+
+        Scene released = new Scene().start(Hold.LATE_TASK).paused();
+        released.holder.interrupt();
+        assertThatThrownBy(() -> released.holder.join(EVENTUALLY)).hasCauseInstanceOf(InterruptedException.class);
+        released.planner.open(released.key);
+        assertThat(released.planner.outcome(released.key)).isEqualTo("done");
+        released.isLeft("1 {done=[early, late]}");
+        allThatWasSeenIsSaved();
+    }
+
+    @Test
+    void noSaveFindsAnUpdateHalfDone() throws Exception {
+        for (Hold update : List.of(Hold.SORT, Hold.HEAP)) {
+            Scene scene = new Scene().start(update);
+            scene.planner.await(scene.key);
+            scene.planner.cancel();
+            scene.planner.advance();
+            scene.planner.read();
+            LogicalThread<?> writer = Weft.start(() -> {
+                scene.planner.log("free");
+                return null;
+            });
+            assertThatThrownBy(() -> writer.join(Duration.ofMillis(300))).isInstanceOf(TimeoutException.class);
+            scene.planner.open(scene.key);
+            writer.join(EVENTUALLY);
+            String heap = update == Hold.HEAP ? " heap=[1, 7, 8, 9, 10, 11]," : "";
+            scene.leaves("1 {cancelled=true, events=[planning, free]," + heap + " progress=1}");
+        }
+        allThatWasSeenIsSaved();
+    }
+
+    @Shared
+    static class Store {
+        private final List<String> items = new ArrayList<>(List.of("a", "b", "c"));
+
+        static final class Unsendable extends RuntimeException {
+            private static final long serialVersionUID = 1;
+
+            @SuppressWarnings("UnusedVariable")
+            private final ThreadLocal<?> inside = new ThreadLocal<>();
+        }
+
+        synchronized List<String> takeTwo() {
+            List<String> taken = new ArrayList<>(List.of(items.removeFirst(), items.removeFirst()));
+            return taken.subList(0, 2);
+        }
+
+        synchronized void takeAndThrow() {
+            items.removeFirst();
+            throw new Unsendable();
+        }
+
+        synchronized byte[] takeAndSendTooMuch() {
+            items.removeFirst();
+            return new byte[33 << 20];
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized String show() {
+            return items.toString();
+        }
+    }
+
+    @Test
+    void aRefusedResultUndoesTheOutermostHoldOnly() throws Exception {
+        Store store = Weft.get(Store.class, tag);
+        assertThatThrownBy(store::takeTwo).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(store::takeAndThrow).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(store::takeAndSendTooMuch).isInstanceOf(RefusedError.class);
+        assertThat(store.show()).isEqualTo("[a, b, c]");
+        synchronized (store) {
+            assertThatThrownBy(store::takeTwo).isInstanceOf(RefusedError.class);
+        }
+        Faults.kill(store.node());
+        assertThat(retrying(store::show)).isEqualTo("[c]");
+    }
+}

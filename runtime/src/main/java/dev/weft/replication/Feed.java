@@ -207,12 +207,16 @@ final class Feed {
         }
     }
 
-    /** A copy that saves depend on is never given up: the leader's congestion bounds what is queued for it. */
-    void send(long stamp, Change change, long saved) {
+    /**
+     * A copy that saves depend on is never given up: the leader's congestion bounds what is queued for it. Nor is one
+     * given up for the bytes that are still unsaved, as a huge value's are for a while.
+     */
+    void send(long stamp, Change change, long saved, long unsavedBytes) {
         if (state != State.LIVE && state != State.COPYING) {
             return;
         }
-        if (lane.lastBacklog() > BACKLOG_BYTES && acked < saved && lane.backlog() > BACKLOG_BYTES) {
+        long limit = BACKLOG_BYTES + unsavedBytes;
+        if (lane.lastBacklog() > limit && acked < saved && lane.backlog() > limit) {
             pause();
         } else {
             lane.addRecord(replica.shard, session, stamp, change);

@@ -302,7 +302,7 @@ final class Leader implements Flusher.Copies {
         long stamp = replica.stamp();
         writtenBytes += change.length() + Long.BYTES;
         for (int i = 0; i < feeds.size(); i++) {
-            feeds.get(i).send(stamp, change, saved);
+            feeds.get(i).send(stamp, change, saved, writtenBytes - savedBytes);
         }
         flusher.wrote();
         if (writtenBytes - savedBytes > AMPLE_BYTES) {

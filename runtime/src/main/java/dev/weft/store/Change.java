@@ -22,6 +22,9 @@ public final class Change {
     /** Longer steps would take long to find, and a whole value is passed on without a copy. */
     private static final int MAX_STEPS_BYTES = Bytes.HUGE / 2;
 
+    /** Copying more than this, only to compare it, would hold the loop for too long. */
+    private static final int MAX_FLATTENED_BYTES = 4 * Bytes.HUGE;
+
     private Out head = new Out();
     private byte[] rest = Bytes.NONE;
 
@@ -56,10 +59,7 @@ public final class Change {
             return;
         }
         int start = head.size();
-        int limit = start + Math.min(value.length, MAX_STEPS_BYTES);
-        if (!old.found()
-                || !Delta.write(
-                        old.value(), value, head.u8(PATCH).i32(check(old)).varint(value.length), limit)) {
+        if (!old.found() || !writePatch(old, value)) {
             head.truncate(start);
             head.u8(PUT);
             if (value.length > Bytes.HUGE) {
@@ -69,6 +69,17 @@ public final class Change {
             }
         }
         old.put(Slice.of(ref.bytes()), Slice.of(value), true);
+    }
+
+    /** False if the whole value would be cheaper. */
+    private boolean writePatch(Table.Cursor old, byte[] value) {
+        Rope large = old.large();
+        if (large != null && large.length() > MAX_FLATTENED_BYTES && !large.isFlat()) {
+            return false;
+        }
+        int limit = head.size() + Math.min(value.length, MAX_STEPS_BYTES);
+        head.u8(PATCH).i32(check(old)).varint(value.length);
+        return Delta.write(old.value(), value, head, limit);
     }
 
     /** Applies a {@link Patch} to the value in the table, and becomes that change. */

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Bounds the log by appending a snapshot of whichever copy reaches furthest back, so that the oldest files can go.
  *
  * <p>It writes one chunk for each commit, which costs no commit of its own under load and keeps it going when idle. If
- * others write more than that, it matches them twice over, a chunk at a time between the loop's other work.
+ * others write more than that, it matches them twice over, in short steps between the loop's other work.
  */
 final class Compactor {
     private static final long LOOK_AGAIN_NANOS = 1_000_000_000;
+
+    private static final int STEP_BYTES = 256 << 10;
 
     private final Loop loop;
     private final Log log;
@@ -62,6 +64,21 @@ final class Compactor {
 
     private void step() {
         stepDue = false;
+        long limit = log.appended() + STEP_BYTES;
+        do {
+            advance();
+        } while (owesMore() && log.appended() < limit);
+        if (owesMore()) {
+            stepDue = true;
+            loop.schedule(0, this::step); // a posted task would run in the same hold of the lock
+        }
+    }
+
+    private boolean owesMore() {
+        return creditBytes > 0 && log.failure() == null && !log.full();
+    }
+
+    private void advance() {
         long before = log.appended();
         if (snapshot != null && contents.copies().get(snapshot.shard) != snapshot.copy) {
             snapshot = null;
@@ -78,10 +95,6 @@ final class Compactor {
         }
         seen += log.appended() - before;
         creditBytes -= log.appended() - before;
-        if (creditBytes > 0 && log.failure() == null && !log.full()) {
-            stepDue = true;
-            loop.execute(this::step);
-        }
     }
 
     private @Nullable Snapshot maybeBegin() {

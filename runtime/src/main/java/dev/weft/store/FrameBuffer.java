@@ -12,7 +12,7 @@ final class FrameBuffer {
     private static final int FIRST_BYTES = 256;
     private static final int MAX_KEPT_BYTES = 1 << 20;
 
-    /** All up to the end of the last huge body. */
+    /** All that comes before {@link #latest}. */
     private final List<Slice> earlier = new ArrayList<>();
 
     private int earlierBytes;
@@ -35,15 +35,24 @@ final class FrameBuffer {
         }
     }
 
+    /** A buffer that has grown large is left as it is, since each doubling would copy it under the loop lock. */
     private void add(Slice part) {
-        if (part.length() <= Bytes.HUGE) {
-            latest.raw(part.array(), part.offset(), part.length());
-        } else {
-            earlierBytes = Math.addExact(size(), part.length());
-            earlier.add(Slice.of(latest));
-            earlier.add(part);
+        if (part.length() > Bytes.HUGE) {
+            setAside(Slice.of(latest));
+            setAside(part);
             latest = new Out(FIRST_BYTES);
+            return;
         }
+        if (latest.size() > MAX_KEPT_BYTES) {
+            setAside(Slice.of(latest));
+            latest = new Out(2 * MAX_KEPT_BYTES);
+        }
+        latest.raw(part.array(), part.offset(), part.length());
+    }
+
+    private void setAside(Slice part) {
+        earlierBytes = Math.addExact(earlierBytes, part.length());
+        earlier.add(part);
     }
 
     /** With the header. */

@@ -61,14 +61,19 @@ final class Rope {
         return bytes;
     }
 
-    /** The value in one array, which is a copy only if it has been edited. It must not be changed. */
-    @SuppressWarnings("ReferenceEquality")
+    /** The value in one array, which must not be changed. It is a copy unless the value {@link #isFlat}. */
     Slice flat() {
+        return isFlat() ? new Slice(pieces[0].array(), pieces[0].offset(), length()) : Slice.of(head(length()));
+    }
+
+    /** Whether the pieces lie in order in one array, as they do until an edit. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isFlat() {
         boolean inOne = pieces.length > 0;
         for (int i = 1; inOne && i < pieces.length; i++) {
             inOne = pieces[i].array() == pieces[0].array() && pieces[i].offset() == pieces[0].offset() + starts[i];
         }
-        return inOne ? new Slice(pieces[0].array(), pieces[0].offset(), length()) : Slice.of(head(length()));
+        return inOne;
     }
 
     /** Follows {@link Delta} steps, which must make a value of that length. */

@@ -285,6 +285,28 @@ class RecoveryTest {
     }
 
     @Test
+    void compactionAfterHugeWritesGoesInShortSteps() throws IOException {
+        Random random = new Random(1);
+        Rig rig = new Rig(new MemoryDisk(), new LogStore.Sizes(1 << 10, 4 << 10, 64 << 10, 8 << 20));
+        Store.Copy copy = rig.store.create(0);
+        long compacted = 0;
+        for (int i = 0; i < 4; i++) {
+            put(copy, ref(0), bytes(random, Bytes.HUGE + 1));
+            rig.store.sync();
+            for (int step = 0; step < 500; step++) {
+                long before = rig.store.appended();
+                rig.step(random);
+                rig.stall(0);
+                assertThat(rig.store.appended() - before).isLessThan(1 << 20);
+                compacted += rig.store.appended() - before;
+            }
+        }
+        assertThat(compacted).isGreaterThan(Bytes.HUGE);
+        rig.settle();
+        assertThat(state(new Rig(rig.disk).store)).isEqualTo(state(rig.store));
+    }
+
+    @Test
     void aFailingDiskAcknowledgesNothingUntilItWorks() throws IOException {
         Rig rig = new Rig(new MemoryDisk());
         Store.Copy copy = rig.store.create(0);

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Takes a small cluster through calls, an interrupt and a crash, while a controller and a node record what they load. */
+/** Takes a small cluster through calls, an interrupt and a crash, while a controller and a node record what they load and run. */
 final class Training {
     private static final int NODES = 4;
     private static final String VICTIM = "node-4";
@@ -19,6 +19,18 @@ final class Training {
     /** The processes that record, and the names under which {@code bin/launch} looks for their caches. */
     private static final Map<String, String> RECORDERS =
             Map.of("controller-1", "controller.aot", "node-1", "member.aot");
+
+    private static final String PROFILED = "node-1";
+
+    /** A profile is kept only for a method that the optimising compiler has reached, so it starts early. */
+    private static final List<String> PROFILING = List.of(
+            "-XX:TieredStopAtLevel=4",
+            "-XX:CICompilerCount=6",
+            "-XX:Tier4InvocationThreshold=2000",
+            "-XX:Tier4CompileThreshold=6000");
+
+    private static final List<String> UNPROFILED =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining");
 
     /** The user's options may name ports, files or a collector that the caches must not depend on. */
     private static final List<String> USER_OPTIONS =
@@ -31,10 +43,13 @@ final class Training {
         try (Scratch scratch = new Scratch("weft-prepare-")) {
             ClusterSpec spec = ClusterSpec.of(
                             NODES, List.of(Installation.current().app("weft-kestrel")))
-                    .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
                     .withLaunchHook((process, command) -> {
                         withoutUserOptions(command);
                         String cache = RECORDERS.get(process.name());
+                        boolean profiled = process.name().equals(PROFILED);
+                        // The role follows the JVM's options, of which the last counts.
+                        int role = command.command().indexOf(process.role().toString());
+                        command.command().addAll(role, profiled ? PROFILING : UNPROFILED);
                         if (cache != null) {
                             command.command().addAll(1, recording(folder.resolve(cache)));
                         }
@@ -49,21 +64,17 @@ final class Training {
         }
     }
 
-    /**
-     * Method profiles are left out: they would be this run's, and can crash a JVM with other compiler options. So is
-     * machine code, which would be this CPU's.
-     */
+    /** Machine code is left out, since it would be this CPU's. */
     private static List<String> recording(Path cache) {
         return List.of(
                 "-XX:AOTCacheOutput=" + cache,
                 "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:-AOTRecordTraining",
                 "-XX:-AOTAdapterCaching",
                 "-XX:-AOTStubCaching");
     }
 
     private static void perform(LocalCluster cluster) throws IOException, InterruptedException {
-        Process client = Lifetime.OWNED.start(withoutUserOptions(cluster.client("understudy", Rehearsal.UNDERSTUDY))
+        Process client = Lifetime.OWNED.start(withoutUserOptions(quickClient(cluster))
                 .redirectError(cluster.dir().resolve("logs/understudy.log").toFile()));
         CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS).execute(client::destroyForcibly);
         try (Undo _ = new Undo(() -> client.destroyForcibly().onExit().join())) {
@@ -75,6 +86,12 @@ final class Training {
                 throw new UserError("a trial cluster did not work");
             }
         }
+    }
+
+    private static ProcessBuilder quickClient(LocalCluster cluster) {
+        ProcessBuilder command = cluster.client("understudy", Rehearsal.UNDERSTUDY);
+        command.command().addAll(1, UNPROFILED);
+        return command;
     }
 
     private static ProcessBuilder withoutUserOptions(ProcessBuilder command) {

@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class HeapKeeper {
     private static final long SHORTEST_LOOK_NANOS = 50_000_000;
     private static final long LONGEST_LOOK_NANOS = 1_000_000_000;
-    private static final long LEAST_GROWTH_BYTES = 12 << 20;
+    private static final long LEAST_GROWTH_BYTES = 24 << 20;
 
     /** After a cycle it rests this many times as long, since many parked threads make a cycle dear however small they are. */
     private static final int REST_PER_CYCLE = 40;

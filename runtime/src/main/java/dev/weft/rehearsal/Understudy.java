@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /** Does once what most applications do. Loaded only by name, from a weaving loader. */
 @Shared
 public class Understudy {
     private static final int PERFORMANCES = 20;
     private static final long LOOK_MILLIS = 10_000;
+    private static final long LOAD_MILLIS = 10_000;
 
     private final Map<String, Line> lines = new HashMap<>();
     private final List<Cue> cues = new ArrayList<>();
@@ -46,7 +48,7 @@ public class Understudy {
 
     /**
      * Performs as a client of a real cluster, with enough objects to meet every node of a small one. It prints a line
-     * once its threads hold locks and wait, and goes on when its input ends, so that a node can be killed under them.
+     * once its threads hold locks and wait amid a load, and goes on when its input ends, so that a node can be killed under them.
      */
     public static void main(String[] args) throws Exception {
         Backend api = Backends.current();
@@ -54,8 +56,11 @@ public class Understudy {
         for (int i = 0; i < PERFORMANCES; i++) {
             waiting.add(startWaiting(api, "before-" + i));
         }
+        Thread load = Thread.ofPlatform().daemon().start(Understudy::load);
+        Thread.sleep(LOAD_MILLIS / 2);
         System.out.println("waiting");
         System.in.readAllBytes();
+        load.join();
         for (LogicalThread<Line> thread : waiting) {
             interrupt(thread);
         }
@@ -65,6 +70,14 @@ public class Understudy {
             } catch (ThreadFailedError _) {
                 // A slow machine may take longer over the crash than a call waits.
             }
+        }
+    }
+
+    private static void load() {
+        try {
+            UnderstudyLoad.run(TimeUnit.MILLISECONDS.toNanos(LOAD_MILLIS));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 

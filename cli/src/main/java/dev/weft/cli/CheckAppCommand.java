@@ -2,6 +2,8 @@ package dev.weft.cli;
 
 import dev.weft.local.UserError;
 import dev.weft.objects.AppCode;
+import dev.weft.weave.AppLoader;
+import dev.weft.weave.ContestedFields.Finding;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +32,23 @@ final class CheckAppCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
-        long objects = AppCheck.run(dir.config(), app.load(), running);
+        AppCode next = app.load();
+        warnOfContestedFields(next);
+        long objects = AppCheck.run(dir.config(), next, running);
         System.out.println("The new code can take over all " + Console.count(objects, "object") + ".");
         return 0;
+    }
+
+    private static void warnOfContestedFields(AppCode code) {
+        List<Finding> findings = ((AppLoader) code.loader()).contestedFields();
+        for (Finding finding : findings) {
+            System.out.println("warning: " + finding.field() + " is changed under the monitor by "
+                    + finding.withMonitor() + ", and without it by " + finding.withoutMonitor() + ".");
+        }
+        if (!findings.isEmpty()) {
+            System.out.println(
+                    "Such a call may save a holder's unreleased writes, which then stay if the holder fails."
+                            + " Where a hold must be all or nothing, make the method synchronized or give it a field of its own.");
+        }
     }
 }

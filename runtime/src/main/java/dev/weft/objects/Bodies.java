@@ -74,6 +74,7 @@ final class Bodies implements Application {
         try {
             return ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
         } finally {
+            Permits.settle(frame);
             identity.constructing = false;
             identity.left();
         }
@@ -103,6 +104,7 @@ final class Bodies implements Application {
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
+            Permits.settle(frame);
             identity.left();
         }
     }
@@ -120,7 +122,7 @@ final class Bodies implements Application {
         if (thrown instanceof ThreadFailedError failed && frame.isDead()) {
             throw failed; // a dead thread sends no reply, and thousands die at once
         }
-        return messages.threw(thrown, frame::refuseResult);
+        return messages.threw(ClassInits.refusalBehind(thrown), frame::refuseResult);
     }
 
     @Override

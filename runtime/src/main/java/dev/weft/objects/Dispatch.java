@@ -27,9 +27,11 @@ final class Dispatch {
             return operation.run(own, arguments);
         }
         Frame visit = enter(target);
-        if (visit == null) {
-            return send(target, operation, arguments);
-        }
+        return visit == null ? send(target, operation, arguments) : runInside(target, visit, operation, arguments);
+    }
+
+    private @Nullable Object runInside(Identity target, Frame visit, Operation operation, @Nullable Object[] arguments)
+            throws Throwable {
         try {
             return operation.run(visit, arguments);
         } finally {
@@ -77,6 +79,7 @@ final class Dispatch {
     }
 
     void leave(Identity target, Frame visit) {
+        Permits.settle(visit);
         target.left();
         threads.leave(visit);
     }

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -479,6 +480,16 @@ public final class Hooks {
     /** Before a private lock is released, or its condition is awaited. */
     public static void checkpoint() {
         tell(Threads::checkpoint);
+    }
+
+    // Semaphores
+
+    public static void acquiredPermits(Semaphore semaphore, int count, boolean handlerReleases) {
+        Permits.acquired(semaphore, count, handlerReleases);
+    }
+
+    public static void releasingPermits(Semaphore semaphore, int count) {
+        Permits.releasing(semaphore, count);
     }
 
     // The thread

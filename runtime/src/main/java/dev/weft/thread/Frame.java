@@ -2,7 +2,9 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,9 @@ public final class Frame {
 
     /** How many other objects its thread is the saver of, in operations that it has asked for; see {@link Snapshots}. */
     int savesElsewhere;
+
+    /** The permits that it has borrowed. Only the application's side looks into it. */
+    public @Nullable IdentityHashMap<Semaphore, Integer> permits;
 
     private int tasks;
     private final Ref ref;
@@ -220,8 +225,8 @@ public final class Frame {
     }
 
     /** Whether its writes are part of the current hold. */
-    boolean isInHold() {
-        return cell.holder == strand || (group != null && group.state == TaskGroup.State.OPEN);
+    public boolean isInHold() {
+        return (cell != null && cell.holder == strand) || (group != null && group.state == TaskGroup.State.OPEN);
     }
 
     /** Whether it is a task's, whose hold has been undone. */

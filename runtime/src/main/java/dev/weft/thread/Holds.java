@@ -36,12 +36,18 @@ final class Holds {
             }
             throw e;
         }
+        if (strand.holder(ref) != strand.site.self) {
+            strand.remoteHolds = new RemoteHold(ref, strand);
+        }
     }
 
     void exit(Strand strand, Ref ref) {
         if (strand.death != null || strand.footprint.holdsTwice(strand.nameOf(ref))) {
             try (var _ = loop.lock()) {
                 strand.popHold(ref);
+                if (strand.death != null && strand.holder(ref) == 0) {
+                    RemoteHold.end(strand, ref, TaskGroup.State.UNDONE, true);
+                }
                 strand.checkAlive();
                 return;
             }
@@ -65,9 +71,12 @@ final class Holds {
     }
 
     private void exitElsewhere(Strand strand, Ref ref) {
+        TaskGroup.State outcome = TaskGroup.State.UNDONE;
         try {
             runtime.perform(strand, Op.EXIT, ref, Reply.EMPTY);
+            outcome = TaskGroup.State.RELEASED;
         } finally {
+            RemoteHold.end(strand, ref, outcome, true);
             try (var _ = loop.lock()) {
                 strand.popHold(ref);
             }
@@ -77,7 +86,18 @@ final class Holds {
     /** Runs an operation for which the strand must hold the monitor. */
     Reply use(Strand strand, Op op, Ref ref, byte[] payload) {
         requireHold(strand, ref);
-        return runtime.perform(strand, op, ref, payload);
+        if (op != Op.WAIT || strand.remoteHolds == null) {
+            return runtime.perform(strand, op, ref, payload);
+        }
+        TaskGroup.State outcome = TaskGroup.State.UNDONE;
+        try {
+            Reply interrupted = runtime.perform(strand, op, ref, payload);
+            // An interrupt that came first has kept it from releasing. The owner tells by the token.
+            outcome = interrupted.yes() ? TaskGroup.State.OPEN : TaskGroup.State.RELEASED;
+            return interrupted;
+        } finally {
+            RemoteHold.end(strand, ref, outcome, false);
+        }
     }
 
     private static void requireHold(Strand strand, Ref ref) {

@@ -38,7 +38,7 @@ final class Meters {
     }
 
     void served(Route route) {
-        if (route.op != Op.INVOKE) {
+        if (route.op != Op.INVOKE && route.op != Op.INVOKE_IN_HOLD) {
             return;
         }
         calls++;

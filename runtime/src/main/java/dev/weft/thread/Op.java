@@ -11,6 +11,8 @@ enum Op {
     TOKEN,
     EXISTS,
     DELETE,
+    /** See {@link RemoteHold}. */
+    INVOKE_IN_HOLD,
     /** Lists one shard's objects of a class. From here on, the ref's key is a shard's number. */
     LIST,
     IS_EMPTY,

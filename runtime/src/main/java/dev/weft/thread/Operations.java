@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import dev.weft.wire.In;
+import java.util.List;
 import java.util.Objects;
 
 /** Runs each {@link Op} on the object's owner, on the thread that asked for it. */
@@ -22,6 +23,7 @@ final class Operations {
         try {
             return switch (op) {
                 case INVOKE -> Reply.done(invoke(strand, cell, payload));
+                case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, RemoteHold.Request.read(payload)));
                 case ENTER -> {
                     enter(strand, cell);
                     yield Reply.DONE;
@@ -74,6 +76,23 @@ final class Operations {
             }
         } catch (RuntimeException | Error e) {
             return failure(strand, e);
+        }
+    }
+
+    /** Gives no bytes, and runs nothing, if the hold is gone. */
+    private byte[] invokeInHold(Strand strand, Cell cell, RemoteHold.Request request) {
+        List<TaskGroup> groups;
+        try (var _ = site.loop.lock()) {
+            groups = request.groups(cell, site.strands.get(request.holder()));
+        }
+        if (groups == null) {
+            return Reply.EMPTY;
+        }
+        List<TaskGroup> before = TaskGroup.join(groups);
+        try {
+            return invoke(strand, cell, request.call());
+        } finally {
+            TaskGroup.join(before);
         }
     }
 

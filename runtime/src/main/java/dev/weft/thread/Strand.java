@@ -135,6 +135,10 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     @Nullable
     Cell held;
 
+    /** The newest monitor that a block here holds on another member. Own thread only. */
+    @Nullable
+    RemoteHold remoteHolds;
+
     /** Cells to roll back once the strand is fenced, besides those that it holds. */
     @Nullable
     List<Cell.Stain> stains;

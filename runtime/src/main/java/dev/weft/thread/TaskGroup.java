@@ -24,20 +24,34 @@ public final class TaskGroup {
     /** It belongs to the Java thread, which may outlive its logical thread. */
     private static final ThreadLocal<List<TaskGroup>> CURRENT = ThreadLocal.withInitial(List::of);
 
-    /** Spares a process without such tasks the look-ups. Whoever runs a task has seen it set. */
+    /** Spares a process without such tasks the look-ups. Whoever joins a group sets it. */
     private static boolean any;
 
     private final Ref ref;
 
-    /** Changed under the lock. */
     volatile State state = State.OPEN;
 
-    private TaskGroup(Ref ref) {
+    /** Null in the object's own process. */
+    final RemoteHold.@Nullable Name remote;
+
+    TaskGroup(Ref ref, RemoteHold.@Nullable Name remote) {
         this.ref = ref;
+        this.remote = remote;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN && !hasDeadHolder();
+    }
+
+    private boolean hasDeadHolder() {
+        return remote != null && remote.holder().death != null;
     }
 
     /** The groups that a task joins if the calling thread starts it now. The strand is that thread's, if it has one. */
     static List<TaskGroup> forNewTask(@Nullable Strand strand, boolean joinsConstructor) {
+        if (ClassInits.isRunning(Thread.currentThread())) {
+            return List.of(); // what a class starts for itself belongs to no hold that happened to load it
+        }
         List<TaskGroup> groups = new ArrayList<>(current());
         groups.removeIf(group -> group.state == State.RELEASED);
         if (strand != null && (strand.held != null || strand.frame != null)) {
@@ -50,19 +64,25 @@ public final class TaskGroup {
                 }
             }
         }
+        for (RemoteHold hold = strand == null ? null : strand.remoteHolds; hold != null; hold = hold.outer) {
+            groups.add(hold.tasks());
+        }
         return groups;
     }
 
-    private static TaskGroup of(Cell cell) {
-        any = true;
+    /** Under the lock. */
+    static TaskGroup of(Cell cell) {
         if (cell.tasks == null) {
-            cell.tasks = new TaskGroup(cell.ref);
+            cell.tasks = new TaskGroup(cell.ref, null);
         }
         return cell.tasks;
     }
 
     /** Makes the calling thread a member of these groups only, and returns those that it was in. */
     public static List<TaskGroup> join(List<TaskGroup> groups) {
+        if (!any && !groups.isEmpty()) {
+            any = true;
+        }
         List<TaskGroup> before = CURRENT.get();
         CURRENT.set(groups);
         return before;
@@ -78,11 +98,24 @@ public final class TaskGroup {
         return group != null && current().contains(group) ? group : null;
     }
 
+    /** The calling thread's open group for an object on another member, if it has one. */
+    static @Nullable TaskGroup joinedElsewhere(Ref ref) {
+        if (!any) {
+            return null;
+        }
+        for (TaskGroup group : CURRENT.get()) {
+            if (group.remote != null && group.isOpen() && group.ref.equals(ref)) {
+                return group;
+            }
+        }
+        return null;
+    }
+
     /** Comes before the calling thread uses the object. */
     static void refuseIfUndone(Ref ref) {
         if (any) {
             for (TaskGroup group : CURRENT.get()) {
-                if (group.state == State.UNDONE && group.ref.equals(ref)) {
+                if (group.state != State.RELEASED && !group.isOpen() && group.ref.equals(ref)) {
                     throw group.refusal();
                 }
             }

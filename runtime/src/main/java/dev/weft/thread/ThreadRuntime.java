@@ -181,7 +181,10 @@ public final class ThreadRuntime implements Threads {
         Strand strand = prepareCall(target);
         strand.depth++;
         try {
-            return perform(strand, Op.INVOKE, target, request).payload();
+            TaskGroup group = TaskGroup.joinedElsewhere(target);
+            return group == null
+                    ? perform(strand, Op.INVOKE, target, request).payload()
+                    : RemoteHold.call(strand, group, Objects.requireNonNull(group.remote), target, request);
         } finally {
             strand.depth--;
         }

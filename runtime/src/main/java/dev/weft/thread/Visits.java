@@ -23,7 +23,11 @@ final class Visits {
     private static final Set<String> ENTRIES = Set.of(
             "dev.weft.objects.Bodies.invoke",
             "dev.weft.objects.Bodies.construct",
-            "dev.weft.objects.Dispatch$Visit.apply");
+            "dev.weft.objects.Dispatch.runInside",
+            "dev.weft.objects.Dispatch.inside");
+
+    /** A task has a frame only once it has changed its giver's state. */
+    private static final String TASK = "dev.weft.objects.Errand.run";
 
     private static final List<String> RUNTIME = Stream.of(
                     "objects", "thread", "values", "loop", "spi", "cli", "console")
@@ -53,6 +57,11 @@ final class Visits {
         return strand.thread == null ? List.of() : new Visits(strand).cut(strand.thread.getStackTrace());
     }
 
+    private boolean isEntry(String method) {
+        Frame next = frames.peek();
+        return next != null && (ENTRIES.contains(method) || (next.visiting && method.equals(TASK)));
+    }
+
     private List<Presence.Visit> cut(StackTraceElement[] stack) {
         boolean inApplication = false;
         boolean invoking = false;
@@ -65,7 +74,7 @@ final class Visits {
                 invoking |= method.equals(INVOKE);
                 if (method.equals(CALL_OUT) && !outcalls.isEmpty()) {
                     callOut();
-                } else if (ENTRIES.contains(method) && !method.equals(previous) && !frames.isEmpty()) {
+                } else if (isEntry(method) && !method.equals(previous)) {
                     enter(frames.pop().ref()); // a bridge method shows the same name twice
                 }
             } else {

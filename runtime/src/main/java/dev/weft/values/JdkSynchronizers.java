@@ -75,10 +75,10 @@ final class JdkSynchronizers {
         return JdkKind.<Semaphore>object(
                 name,
                 Kind.REFILLABLE,
-                headOnly((v, w) -> w.out.bool(v.isFair()).i32(v.availablePermits())),
+                headOnly((v, w) -> w.out.bool(v.isFair()).i32(v.availablePermits() + BorrowedPermits.of(v))),
                 (head, parts, r) -> new Semaphore(0, head.bool()),
                 (v, node) -> {
-                    Counts.STATE.setBits(Counts.SEMAPHORE.require(v), node.head.i32());
+                    Counts.STATE.setBits(Counts.SEMAPHORE.require(v), node.head.i32() - BorrowedPermits.of(v));
                     // Wakes whoever can go on now.
                     v.release(0);
                 });

@@ -57,6 +57,16 @@ public final class AppLoader extends URLClassLoader {
                 .toList();
     }
 
+    /** The fields at which a call without the monitor may save a holder's unreleased writes. Loads no class. */
+    public List<ContestedFields.Finding> contestedFields() {
+        ContestedFields fields =
+                new ContestedFields(new Hierarchy(classPath::read, RUNTIME, new Ancestors(), true), classPath::read);
+        return sharedClasses.stream()
+                .sorted()
+                .flatMap(name -> fields.of(name).stream())
+                .toList();
+    }
+
     /** Weaves, defines and verifies the classes that the first calls are likely to need. Runs none of their code. */
     public void loadAhead() {
         for (String name : LikelyClasses.of(sharedClasses, classPath.names())) {

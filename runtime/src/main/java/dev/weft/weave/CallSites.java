@@ -65,6 +65,8 @@ final class CallSites {
             substitution.call(site.code);
         } else if (name.equals(Names.CONSTRUCTOR)) {
             construct(site, index, call);
+        } else if (PermitSites.applies(site, call)) {
+            PermitSites.weave(site, call);
         } else if (IdentitySites.comparesByVarHandle(site, call)) {
             IdentitySites.compare(site, call);
         } else if (call.opcode() == Opcode.INVOKESPECIAL

@@ -38,6 +38,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -256,6 +257,10 @@ class BesideAHolderTest {
                 }
             });
             Gates.named(key + " reached").await();
+        }
+
+        void spoil() {
+            spoiler = new ThreadLocal<>();
         }
 
         void cancel() {
@@ -556,6 +561,40 @@ class BesideAHolderTest {
     }
 
     @Test
+    void soAreThoseOfABlockInAnotherProcess() throws Exception {
+        Scene undone = new Scene();
+        assertThatThrownBy(() -> {
+                    synchronized (undone.planner) {
+                        startTasks(undone);
+                        undone.planner.spoil();
+                    }
+                })
+                .isInstanceOf(RefusedError.class);
+        Gates.outcome(undone.key + " open").complete("");
+        assertThat(Gates.outcome(undone.key).get()).contains("RefusedError");
+        undone.isLeft("0 {}");
+
+        Scene released = new Scene();
+        synchronized (released.planner) {
+            startTasks(released);
+        }
+        Gates.outcome(released.key + " open").complete("");
+        assertThat(Gates.outcome(released.key).get()).isEqualTo("done");
+        released.isLeft("0 {done=[thread, late], progress=50}");
+        allThatWasSeenIsSaved();
+    }
+
+    private static void startTasks(Scene scene) throws Exception {
+        Planner planner = scene.planner;
+        IntStream.range(0, 50).parallel().forEach(_ -> planner.advance());
+        Thread.ofPlatform().start(() -> planner.addLocked("thread")).join();
+        Planner.later(scene.key, () -> {
+            Gates.stopAt(scene.key);
+            planner.addLocked("late");
+        });
+    }
+
+    @Test
     void noSaveFindsAnUpdateHalfDone() throws Exception {
         for (Hold update : List.of(Hold.SORT, Hold.HEAP)) {
             Scene scene = new Scene().start(update);
@@ -623,5 +662,103 @@ class BesideAHolderTest {
         }
         Faults.kill(store.node());
         assertThat(retrying(store::show)).isEqualTo("[c]");
+    }
+
+    @Shared
+    static class Pool {
+        private final Semaphore permits = new Semaphore(6);
+        private int uses;
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        void borrow(Box pause) throws InterruptedException {
+            permits.acquire();
+            try {
+                stay(pause);
+            } finally {
+                permits.release();
+            }
+        }
+
+        void borrowThroughHelpers(Box pause) throws InterruptedException {
+            if (tryTwo()) {
+                try {
+                    stay(pause);
+                } finally {
+                    giveBack(2);
+                }
+            }
+        }
+
+        synchronized void borrowAndWait(Box pause) throws InterruptedException {
+            permits.acquireUninterruptibly();
+            try {
+                pause.add(1);
+                while (uses < 100) {
+                    wait();
+                }
+            } finally {
+                permits.release();
+            }
+        }
+
+        private boolean tryTwo() {
+            return permits.tryAcquire(2);
+        }
+
+        private void giveBack(int count) {
+            permits.release(count);
+        }
+
+        private static void stay(Box pause) throws InterruptedException {
+            pause.add(1);
+            pause.awaitCount(100);
+        }
+
+        void keepOne() throws InterruptedException {
+            permits.acquire();
+            uses++;
+        }
+
+        synchronized void spoil() {
+            permits.release();
+            spoiler = new ThreadLocal<>();
+        }
+
+        int free() {
+            return permits.availablePermits();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    @Test
+    void aPermitThatACallHasOnlyBorrowedIsSavedAsFree() throws Exception {
+        Pool pool = Weft.get(Pool.class, tag);
+        Box pause = Box.fresh();
+        List<Box.Code<?>> borrowers = List.of(
+                () -> {
+                    pool.borrow(pause);
+                    return null;
+                },
+                () -> {
+                    pool.borrowThroughHelpers(pause);
+                    return null;
+                },
+                () -> {
+                    pool.borrowAndWait(pause);
+                    return null;
+                });
+        borrowers.forEach(borrower -> Weft.start(borrower::run));
+        pause.awaitCount(3);
+        pool.keepOne();
+        assertThat(pool.free()).isOne();
+        assertThatThrownBy(pool::spoil).isInstanceOf(RefusedError.class);
+        assertThat(pool.free()).isOne();
+        Faults.kill(pool.node());
+        assertThat(retrying(pool::free)).isEqualTo(5);
     }
 }

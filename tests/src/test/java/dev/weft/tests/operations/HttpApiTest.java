@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -210,6 +211,27 @@ class HttpApiTest {
             for (Socket socket : sockets) {
                 socket.close();
             }
+        }
+    }
+
+    @Test
+    void aSaveOfUnreleasedWritesIsForetoldLoggedAndCounted() throws Exception {
+        assertThat(Command.weft("check-app", "--dir", cluster.dir(), "--app", TestCluster.APP)
+                        .awaitSuccess())
+                .containsPattern(
+                        "Yard.loads is changed under the monitor by \\w+, and without it by loadBesideTheHolder")
+                .doesNotContain("Yard.dismissed");
+
+        web.call(fresh(), 0, body("loadAndStay", ""));
+        web.call(fresh(), 60, body("loadBesideTheHolder", ""));
+        web.call(fresh(), 60, body("dismiss", ""));
+
+        assertThat(loads()).isEqualTo(2);
+        assertThat(total("weft_unreleased_saves_total")).isOne();
+        try (Stream<Path> files = Files.walk(cluster.dir())) {
+            assertThat(files.filter(file -> file.toString().endsWith(".log")
+                            && !file.startsWith(cluster.dir().resolve("data"))))
+                    .anySatisfy(log -> assertThat(log).content().contains("without the monitor changed Yard.loads"));
         }
     }
 

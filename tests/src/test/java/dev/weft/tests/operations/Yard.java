@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public class Yard {
     private int loads;
     private boolean open;
+    private volatile boolean dismissed;
 
     public record Cargo(String name, BigDecimal tons, LocalDate due, List<Yard> via) {}
 
@@ -79,6 +80,28 @@ public class Yard {
     @Exposed
     public synchronized int load() {
         return ++loads;
+    }
+
+    /** Keeps the monitor, with one load unreleased, until {@link #dismiss}. */
+    @Exposed
+    public synchronized void loadAndStay() throws InterruptedException {
+        loads++;
+        while (!dismissed) {
+            Thread.sleep(5);
+        }
+    }
+
+    @Exposed
+    public void loadBesideTheHolder() throws InterruptedException {
+        while (loads == 0) {
+            Thread.sleep(5);
+        }
+        loads++;
+    }
+
+    @Exposed
+    public void dismiss() {
+        dismissed = true;
     }
 
     @Exposed

@@ -105,6 +105,7 @@ final class Operations {
     }
 
     private byte[] failure(Strand strand, Throwable thrown) {
+        OutOfMemory.inRuntime(thrown);
         strand.checkAlive();
         return site.app.failure(thrown instanceof Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
     }

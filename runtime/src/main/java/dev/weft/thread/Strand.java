@@ -275,6 +275,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
                 }
                 done = (!alive || mayRun()) && step.getAsBoolean();
                 return done;
+            } catch (OutOfMemoryError e) {
+                OutOfMemory.inRuntime(e);
+                throw e;
             } finally {
                 blocked = !done;
                 if (head) {

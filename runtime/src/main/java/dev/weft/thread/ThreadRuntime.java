@@ -114,7 +114,7 @@ public final class ThreadRuntime implements Threads {
 
     /** Fails every thread, because the member is leaving. Under the lock. */
     public void close() {
-        current.end("this process has left the cluster");
+        current.close();
     }
 
     @Nullable

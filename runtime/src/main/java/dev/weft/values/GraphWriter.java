@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,10 @@ final class GraphWriter implements Roster {
     /** An object that keeps hashes refers to one that was written before it, and so without them. */
     private boolean lacksHashes;
 
+    /** Takes the place of the three numberings. */
+    private @Nullable Outline outline;
+
+    private int lastHead;
     private long queuePlaces;
     private Node top = root;
     private boolean isSequel;
@@ -186,12 +191,68 @@ final class GraphWriter implements Roster {
         spoilIf(keys != null || carried != null || untried != null);
     }
 
+    // For an outline, which leads the walk itself down to its blocks
+
+    static GraphWriter forOutline(Kinds kinds, Out out, Outline outline) {
+        GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, Kind.NO_PARTS);
+        writer.outline = outline;
+        writer.resume(out);
+        return writer;
+    }
+
+    void resume(Out to) {
+        begin(to, ValueCodec.MAX_STATE_BYTES, Kind.NO_PARTS);
+        isState = true;
+        hashes = Hashes.ALL;
+    }
+
+    /** Writes the body up to its parts, and enters it. */
+    Node openBody(Object body) {
+        ObjectKind kind = kinds.ofBody(body.getClass());
+        spoilIf(kind.transients.mayBeLost() || kind.forValue(body) != kind);
+        numberOf(body, kind);
+        open(body, kind);
+        spoilIf(top == root);
+        return top;
+    }
+
+    /** Writes the value up to its parts. If it has any, enters it and returns its node. */
+    @Nullable
+    Node open(@Nullable Object value) {
+        Node outer = top;
+        write(value);
+        need(0);
+        return top == outer ? null : top;
+    }
+
+    /** Writes the parts of the value that was just entered, and leaves it. */
+    void finish(Node node) {
+        walkTo(node);
+        leave();
+    }
+
+    /** Enters a value that is written already. */
+    void enter(Object value, Kind kind) {
+        top = top.child().begin(kind, value, Kind.NO_PARTS);
+    }
+
+    void leave() {
+        top = Objects.requireNonNull(top.parent);
+    }
+
+    /** Where the last head began, with its length. */
+    int lastHead() {
+        return lastHead;
+    }
+
     /** How many objects and long strings it has numbered, with its sequels. */
     int numbered() {
         return objects.items().size() + (longStrings == null ? 0 : longStrings.size());
     }
 
+    /** Writing has done something that could not be repeated for a part of the state alone. */
     private void spoilIf(boolean condition) {
+        Outline.require(outline == null || !condition);
         if (tape != null && condition) {
             tape.spoilt = true;
         }
@@ -204,13 +265,17 @@ final class GraphWriter implements Roster {
     }
 
     private void walk() {
+        walkTo(root);
+    }
+
+    private void walkTo(Node last) {
         while (true) {
             Node node = top;
             if (node.begun < node.parts.length) {
                 write(node.parts[node.begun++]);
                 need(0);
-            } else if (node.parent != null) {
-                top = node.parent;
+            } else if (node != last) {
+                leave();
             } else {
                 return;
             }
@@ -236,14 +301,14 @@ final class GraphWriter implements Roster {
             out.u8(flag ? Tag.TRUE : Tag.FALSE);
         } else {
             Kind kind = kinds.of(value.getClass()).forValue(value);
-            spoilIf(tape != null && kind.hasIdentity && kind != kinds.of(value.getClass()));
+            spoilIf((tape != null || outline != null) && kind.hasIdentity && kind != kinds.of(value.getClass()));
             if (kind instanceof ObjectKind object && !object.isOrdinary()) {
                 kind = inspect(value, object);
             }
             if (isCall && kind.mayBeMeetingPlace && isBare() && Refusals.isMeetingPlace(value.getClass())) {
                 throw Refusals.ofMeetingPlace(value.getClass());
             }
-            int number = kind.hasIdentity ? objects.numberOrAdd(value) : -1;
+            int number = kind.hasIdentity ? numberOf(value, kind) : -1;
             if (number >= 0) {
                 out.u8(Tag.SAME_OBJECT).varint(number);
                 lacksHashes |= hashes == Hashes.KEPT && number < top.keeper;
@@ -259,6 +324,11 @@ final class GraphWriter implements Roster {
         }
     }
 
+    /** Negative if the object is met for the first time. */
+    private int numberOf(Object value, Kind kind) {
+        return outline == null ? objects.numberOrAdd(value) : outline.numberOfObject(value, kind);
+    }
+
     /** The kind that writes an object which may be a constant, or has transient fields. */
     private Kind inspect(Object value, ObjectKind plain) {
         Kind kind = plain;
@@ -270,6 +340,7 @@ final class GraphWriter implements Roster {
             kind = kinds.valueConstants.kindOf(value, plain);
         }
         if (kind instanceof ObjectKind object && object.dropsFields && (isState || isCall)) {
+            spoilIf(outline != null);
             if (isState) {
                 keys = keys == null ? new KeyCheck() : keys;
                 keys.note(top);
@@ -330,11 +401,8 @@ final class GraphWriter implements Roster {
 
     private void string(String text) {
         if (text.length() >= Tag.LONG_STRING) {
-            if (longStrings == null) {
-                longStrings = new HashMap<>();
-            }
-            Integer number = longStrings.putIfAbsent(text, longStrings.size());
-            if (number != null) {
+            int number = outline == null ? numberOf(text) : outline.numberOfString(text);
+            if (number >= 0) {
                 out.u8(Tag.SAME_STRING).varint(number);
                 if (tape != null) {
                     tape.repeatsStrings = true;
@@ -346,8 +414,15 @@ final class GraphWriter implements Roster {
         text(text);
     }
 
+    private int numberOf(String text) {
+        if (longStrings == null) {
+            longStrings = new HashMap<>();
+        }
+        return Objects.requireNonNullElse(longStrings.putIfAbsent(text, longStrings.size()), -1);
+    }
+
     private void open(Object value, Kind kind) {
-        int type = types.numberOrAdd(kind);
+        int type = outline == null ? types.numberOrAdd(kind) : outline.numberOfType(kind);
         if (type < 0) {
             out.u8(Tag.NEW_TYPE).bytes(kind.descriptor);
         } else {
@@ -368,6 +443,7 @@ final class GraphWriter implements Roster {
     /** Writes what comes between the value's type and its parts, and returns those. */
     @Nullable
     Object[] writeHead(Object value, Kind kind) {
+        lastHead = out.size();
         int headAt = out.u8(0).size();
         @Nullable Object[] parts = kind.write(value, this);
         setHeadLength(headAt);

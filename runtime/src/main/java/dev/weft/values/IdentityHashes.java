@@ -87,6 +87,11 @@ public final class IdentityHashes {
         static void fix() {}
     }
 
+    /** False only if nobody has ever asked for the object's identity hash. */
+    public static boolean mayHaveHash(Object value) {
+        return (header(value) & (HASH_BITS | LOCK_BITS)) != UNLOCKED;
+    }
+
     /** Whether each process has its own instance of this value, with another hash. */
     static boolean differsByProcess(Object value) {
         return switch (value) {

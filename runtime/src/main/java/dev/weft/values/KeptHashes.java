@@ -141,15 +141,22 @@ final class KeptHashes implements Quirk {
             case Map.Entry<?, ?> entry
             when Internals.isJdk(value.getClass()) -> Arrays.asList(entry.getKey(), entry.getValue());
             case Optional<?> optional -> optional.stream().toList();
-            case Record _
-            when HAS_DERIVED_HASH.get(value.getClass()) ->
-                HASHED_FIELDS.get(value.getClass()).stream()
-                        .map(slot -> slot.get(value))
-                        .toList();
+            case Record _ when hasDerivedHash(value) -> fieldsOf(value);
             default ->
                 HASHED_FIELDS.get(value.getClass()).stream()
                         .flatMap(slot -> elementsOf(slot, value).stream())
                         .toList();
         };
+    }
+
+    static boolean hasDerivedHash(Object value) {
+        return value instanceof Record && HAS_DERIVED_HASH.get(value.getClass());
+    }
+
+    /** The objects that a record holds. */
+    static List<@Nullable Object> fieldsOf(Object record) {
+        return HASHED_FIELDS.get(record.getClass()).stream()
+                .<@Nullable Object>map(slot -> slot.get(record))
+                .toList();
     }
 }

@@ -40,6 +40,19 @@ final class Numbering {
         return -1;
     }
 
+    /** The item's number, which it gets now if it had none. From then on it has an identity hash. */
+    int number(Object item) {
+        int known = numberOrAdd(item);
+        var _ = System.identityHashCode(item);
+        return known >= 0 ? known : size - 1;
+    }
+
+    /** The item's number, or -1. */
+    int find(Object item) {
+        long[] table = index;
+        return table == null ? search(item) : findOrEnter(table, item, -1);
+    }
+
     private int search(Object item) {
         for (int i = 0; i < size; i++) {
             if (items[i] == item) {
@@ -57,7 +70,9 @@ final class Numbering {
                 return (int) table[at] - 1;
             }
         }
-        table[at] = (long) hash << 32 | (number + 1);
+        if (number >= 0) {
+            table[at] = (long) hash << 32 | (number + 1);
+        }
         return -1;
     }
 

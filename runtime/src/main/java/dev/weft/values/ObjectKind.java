@@ -38,6 +38,9 @@ final class ObjectKind extends Kind {
     /** Whether its hooks are needed, and no copy has yet shown that they work. Raced: the worst is another trial. */
     boolean isUntried;
 
+    /** Whether each store into its saved fields is one that the write barrier reports. */
+    final boolean isWoven;
+
     private final boolean keepsHashes;
     private final AtomicReference<IdentityHashMap<Object, Class<?>>> constants;
     private final @Nullable Slot hashCache;
@@ -71,6 +74,12 @@ final class ObjectKind extends Kind {
         mayBeFixed = base == null && ValueConstants.mayBeFixed(type, slots.values());
         dropsFields = transients.any();
         isUntried = transients.needHooks();
+        isWoven = base == null
+                && slots.values().stream()
+                        .map(slot -> slot.field)
+                        .allMatch(field -> Modifier.isFinal(field.getModifiers())
+                                || !(Internals.isJdk(field.getDeclaringClass())
+                                        || Modifier.isTransient(field.getModifiers())));
         hashUse = HashUse.of(type);
         keepsHashes = hashUse.keepsHashes();
         constants = Constants.announced(type);

@@ -96,6 +96,11 @@ public final class ValueCodec implements Values {
         return revised.state();
     }
 
+    @Override
+    public @Nullable StateEdit edit(Object body, byte[] state, ChangeTracker tracker) {
+        return tracker.edit(kinds, scratch, body, state);
+    }
+
     private Revision.@Nullable Draft revise(Drafts.Entry entry) {
         Revision.Draft old = entry.draft;
         // Its writer holds on to all that has ever been in the state.

@@ -28,6 +28,10 @@ public interface Values {
     /** For a message. */
     String fieldNames(Object body, long fields);
 
+    /** What has changed since that state, as far as the tracker was told. Null if the body needs an ordinary save. */
+    @Nullable
+    StateEdit edit(Object body, byte[] state, ChangeTracker tracker);
+
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);
 

@@ -30,12 +30,16 @@ public final class Scratch {
     /** Returns what was written, and takes the buffer back. */
     public byte[] finish(Out out) {
         byte[] bytes = out.toBytes();
+        giveBack(out);
+        return bytes;
+    }
+
+    public void giveBack(Out out) {
         out.truncate(0);
         if (out.array().length <= SMALL_BYTES) {
             small.setRelease(out);
         } else {
             large.set(new SoftReference<>(out));
         }
-        return bytes;
     }
 }

@@ -1,0 +1,399 @@
+package dev.weft.values;
+
+import dev.weft.values.Piece.Block;
+import dev.weft.values.Piece.Branch;
+import dev.weft.values.Piece.Gap;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each object of a large state lies in its bytes, so that a save writes again only the {@link Piece pieces} whose
+ * objects were reported as changed. The result is the very bytes that writing it all would give. Where that cannot be
+ * had, because something that is mentioned twice would change its number, the outline {@linkplain Outdated gives up}.
+ *
+ * <p>A save has two passes. The first finds the gaps and forgets what they held, so that an object may move from one to
+ * another. The second writes them in order.
+ */
+final class Outline implements Roster {
+    private static final int BLOCK_BYTES = 2048;
+
+    /** An object with this many parts is a branch wherever it is. One with fewer is so only near the body. */
+    private static final int MANY_PARTS = 64;
+
+    private static final int DEEPEST_BRANCH = 6;
+    private static final int MOST_SMALL_BRANCHES = 4096;
+
+    /** How many parts may have been put in before a block, for it to be found again. */
+    private static final int FURTHEST_SHIFT = 1024;
+
+    private static final int MOST_KEYS = 4096;
+
+    /** The outline no longer describes the state, and is of no further use. */
+    static final class Outdated extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Outdated() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final Numbering typeIds = new Numbering();
+    private final Numbering objectIds = new Numbering();
+    private final Map<Object, Integer> stringIds = new HashMap<>();
+
+    private final Labels types = new Labels(typeIds::number);
+    private final Labels objects = new Labels(objectIds::number);
+    private final Labels strings = new Labels(text -> stringIds.computeIfAbsent(text, _ -> stringIds.size()));
+    private final List<Labels> labels = List.of(types, objects, strings);
+
+    private final GraphWriter writer;
+    private final Branch root;
+    private int smallBranches;
+    private long unwatchedBytes;
+
+    /** The piece that is being written. */
+    private Block current = new Block();
+
+    /** In the second pass: how far it has come in the old bytes. */
+    private int offset;
+
+    static void require(boolean condition) {
+        if (!condition) {
+            throw new Outdated();
+        }
+    }
+
+    /** Writes the body's whole state. */
+    Outline(Kinds kinds, Object body, Out out) {
+        writer = GraphWriter.forOutline(kinds, out, this);
+        int start = out.u8(Tag.VERSION).u8(1).size();
+        root = branch(writer.openBody(body), start, 0);
+        root.length += start;
+        root.typeLength += start;
+        writer.clear();
+        require(unwatchedBytes < out.size() / 4);
+    }
+
+    // What the writer asks
+
+    int numberOfType(Kind kind) {
+        return types.numberOrDefine(kind, current);
+    }
+
+    int numberOfObject(Object value, Kind kind) {
+        int number = objects.numberOrDefine(value, current);
+        current.unwatched |= number < 0 && !Watched.is(value, kind);
+        return number;
+    }
+
+    int numberOfString(String text) {
+        return strings.numberOrDefine(text, current);
+    }
+
+    // Reports of changes
+
+    /** False if the object is not in the state. */
+    boolean changed(Object target) {
+        Piece home = homeOf(target);
+        if (home != null) {
+            home.dirty = true;
+        }
+        return home != null;
+    }
+
+    /** The map or set changes only under this key. */
+    boolean changed(Object table, @Nullable Object key) {
+        if (homeOf(table) instanceof Branch branch
+                && branch.buckets != null
+                && branch.changedKeys.size() < MOST_KEYS
+                && Buckets.hasFixedHash(key)) {
+            branch.changedKeys.add(Objects.hashCode(key));
+            return true;
+        }
+        return changed(table);
+    }
+
+    private @Nullable Piece homeOf(Object target) {
+        int id = objectIds.find(target);
+        return id < 0 ? null : objects.home(id);
+    }
+
+    // Saving
+
+    /** The edits that bring the last state up to date. The outline describes the new one from now on. */
+    Splice revise(byte[] state, Out scratch) {
+        // The ids keep alive all that has ever been in the state.
+        require(objectIds.size() + stringIds.size() < 2L * (objects.next() + strings.next()) + MOST_KEYS);
+        writer.resume(scratch);
+        root.dirty = true; // a body's own fields are not reported
+        plan(root);
+        Splice splice = new Splice(state);
+        labels.forEach(each -> each.setNext(0));
+        offset = 0;
+        rewrite(root, splice, 0);
+        writer.clear();
+        require(splice.length() <= ValueCodec.MAX_STATE_BYTES);
+        return splice;
+    }
+
+    private void plan(Branch branch) {
+        Buckets buckets = branch.buckets;
+        if (!branch.dirty && buckets != null && !branch.changedKeys.isEmpty() && buckets.fit(branch.children)) {
+            planByKey(branch, buckets);
+        } else if (branch.dirty || !branch.changedKeys.isEmpty()) {
+            planByListing(branch);
+        }
+        branch.dirty = false;
+        branch.changedKeys.clear();
+        List<Piece> children = branch.children;
+        for (int i = 0; i < children.size(); i++) {
+            Piece child = children.get(i);
+            if (child instanceof Branch inner) {
+                plan(inner);
+            } else if (child instanceof Gap gap) {
+                gap.replaced.forEach(this::forget);
+            } else if (child.dirty || ((Block) child).unwatched) {
+                forget(child);
+                children.set(i, new Gap(child.parts, List.of(child)));
+            }
+        }
+    }
+
+    private void planByKey(Branch branch, Buckets buckets) {
+        branch.changedKeys.forEach(hash -> buckets.refresh(branch.children, hash));
+        branch.partCount =
+                branch.children.stream().mapToInt(child -> child.parts.length).sum();
+        require(branch.partCount == buckets.partCount());
+        branch.newHead = new Out()
+                .raw(branch.tableHead, 0, branch.tableHead.length)
+                .varint(branch.partCount)
+                .toBytes();
+    }
+
+    /** Keeps the children whose parts are still there in a row. Any way to line them up gives the right bytes. */
+    private void planByListing(Branch branch) {
+        writer.out.truncate(0);
+        @Nullable Object[] parts = writer.writeHead(branch.value, branch.kind);
+        branch.newHead = writer.out.toBytes();
+        boolean isReordered = branch.buckets != null && branch.buckets.hasGrown();
+        opened(branch, parts.length);
+        List<Piece> children = new ArrayList<>(branch.children.size() + 2);
+        List<Piece> lost = new ArrayList<>();
+        int covered = 0;
+        for (Piece child : branch.children) {
+            int at = isReordered ? -1 : find(child.parts, parts, covered);
+            if (child instanceof Block block) {
+                block.firstBucket = -1;
+            }
+            if (at < 0) {
+                lost.add(child);
+            } else {
+                addGap(children, parts, covered, at, lost);
+                children.add(child);
+                covered = at + child.parts.length;
+            }
+        }
+        addGap(children, parts, covered, parts.length, lost);
+        branch.children = children;
+    }
+
+    private static int find(@Nullable Object[] row, @Nullable Object[] parts, int from) {
+        int last = Math.min(from + FURTHEST_SHIFT, parts.length - row.length);
+        for (int at = from; at <= last; at++) {
+            int same = 0;
+            while (same < row.length && row[same] == parts[at + same]) {
+                same++;
+            }
+            if (same == row.length) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    /** New parts join a short block before them, or each addition would leave a piece of its own. */
+    private static void addGap(List<Piece> children, @Nullable Object[] parts, int from, int to, List<Piece> lost) {
+        if (from == to && lost.isEmpty()) {
+            return;
+        }
+        int start = from;
+        if (!children.isEmpty() && children.getLast() instanceof Block before && before.length < BLOCK_BYTES) {
+            lost.addFirst(children.removeLast());
+            start -= before.parts.length;
+        }
+        children.add(new Gap(Arrays.copyOfRange(parts, start, to, Object[].class), List.copyOf(lost)));
+        lost.clear();
+    }
+
+    private void forget(Piece piece) {
+        for (int i = 0; i < labels.size(); i++) {
+            labels.get(i).forget(piece.defined[i]);
+        }
+        if (piece instanceof Branch branch) {
+            branch.children.forEach(this::forget);
+        }
+    }
+
+    private void rewrite(Branch branch, Splice splice, int depth) {
+        int head = offset + branch.typeLength;
+        pass(branch);
+        if (branch.newHead != null) {
+            splice.replace(head, offset, branch.newHead, branch.newHead.length);
+            branch.length = branch.typeLength + branch.newHead.length;
+            branch.newHead = null;
+        }
+        writer.enter(branch.value, branch.kind);
+        List<Piece> children = branch.children;
+        for (int i = 0; i < children.size(); i++) {
+            switch (children.get(i)) {
+                case Branch inner -> rewrite(inner, splice, depth + 1);
+                case Block block -> pass(block);
+                case Gap gap -> {
+                    List<Piece> written = fill(branch, gap, splice, depth);
+                    children.remove(i);
+                    children.addAll(i, written);
+                    i += written.size() - 1;
+                }
+            }
+        }
+        writer.leave();
+    }
+
+    /** Goes past the piece's own bytes, and what they define. */
+    private void pass(Piece piece) {
+        offset += piece.length;
+        for (int i = 0; i < labels.size(); i++) {
+            labels.get(i).setNext(labels.get(i).next() + piece.defined[i].length);
+        }
+    }
+
+    private void passAll(Piece piece) {
+        pass(piece);
+        if (piece instanceof Branch branch) {
+            branch.children.forEach(this::passAll);
+        }
+    }
+
+    private List<Piece> fill(Branch parent, Gap gap, Splice splice, int depth) {
+        int start = offset;
+        int[] before = labels.stream().mapToInt(Labels::next).toArray();
+        gap.replaced.forEach(this::passAll);
+        int[] oldEnds = labels.stream().mapToInt(Labels::next).toArray();
+        for (int i = 0; i < labels.size(); i++) {
+            labels.get(i).setNext(before[i]);
+        }
+        writer.out.truncate(0);
+        List<Piece> written = write(parent, gap.parts, depth);
+        for (int i = 0; i < labels.size(); i++) {
+            if (labels.get(i).next() != oldEnds[i]) {
+                labels.get(i).moveFrom(Math.min(labels.get(i).next(), oldEnds[i]));
+            }
+        }
+        splice.replace(start, offset, writer.out.array(), writer.out.size());
+        return written;
+    }
+
+    // Writing
+
+    /** Writes some parts of the object that the writer is in. */
+    private List<Piece> write(Branch parent, @Nullable Object[] parts, int depth) {
+        List<Piece> pieces = new ArrayList<>();
+        boolean isSmall = parent.partCount < MANY_PARTS;
+        int stride = parent.value instanceof Map ? 2 : 1;
+        int first = 0;
+        int start = writer.out.size();
+        current = new Block();
+        for (int at = 0; at < parts.length; at++) {
+            int[] marks = {types.pendingCount(), objects.pendingCount(), strings.pendingCount()};
+            int partStart = writer.out.size();
+            Node opened = writer.open(parts[at]);
+            if (opened != null && isBranch(opened, isSmall, depth)) {
+                endBlock(pieces, parts, first, at, partStart - start, marks);
+                pieces.add(branch(opened, partStart, depth + 1));
+            } else {
+                if (opened != null) {
+                    writer.finish(opened);
+                }
+                boolean isFull = (isSmall || writer.out.size() - start >= BLOCK_BYTES) && (at + 1) % stride == 0;
+                if (!isFull && at + 1 < parts.length) {
+                    continue;
+                }
+                endBlock(pieces, parts, first, at + 1, writer.out.size() - start, null);
+            }
+            first = at + 1;
+            start = writer.out.size();
+            current = new Block();
+        }
+        return pieces;
+    }
+
+    private boolean isBranch(Node node, boolean isInSmall, int depth) {
+        return depth < DEEPEST_BRANCH
+                && Watched.is(node.value, node.kind)
+                && (node.parts.length >= MANY_PARTS || (isInSmall && smallBranches++ < MOST_SMALL_BRANCHES));
+    }
+
+    /** {@code counts} says how many of the pending definitions are the block's, if not all. */
+    private void endBlock(
+            List<Piece> pieces, @Nullable Object[] parts, int from, int to, int length, int @Nullable [] counts) {
+        if (from < to) {
+            current.parts = Arrays.copyOfRange(parts, from, to, Object[].class);
+            current.length = length;
+            takeDefined(current, counts);
+            unwatchedBytes += current.unwatched ? length : 0;
+            pieces.add(current);
+        }
+    }
+
+    private void takeDefined(Piece piece, int @Nullable [] counts) {
+        piece.defined = new int[labels.size()][];
+        for (int i = 0; i < labels.size(); i++) {
+            Labels each = labels.get(i);
+            piece.defined[i] = each.takeDefined(counts == null ? each.pendingCount() : counts[i], piece);
+        }
+    }
+
+    /** The writer has just opened the object, at that place. */
+    private Branch branch(Node opened, int start, int depth) {
+        Branch branch = new Branch(opened.value, opened.kind);
+        branch.length = writer.out.size() - start;
+        branch.typeLength = writer.lastHead() - start;
+        opened(branch, opened.parts.length);
+        takeDefined(branch, null);
+        branch.children = write(branch, opened.parts, depth);
+        writer.leave();
+        return branch;
+    }
+
+    /** The writer has just written the branch's head. */
+    private void opened(Branch branch, int partCount) {
+        branch.partCount = partCount;
+        branch.buckets = Buckets.maybeOf(branch.value);
+        if (branch.buckets != null) {
+            int count = new Out().varint(partCount).size();
+            branch.tableHead = Arrays.copyOfRange(writer.out.array(), writer.lastHead(), writer.out.size() - count);
+        }
+    }
+
+    @Override
+    public List<Object> objects() {
+        List<Object> all = new ArrayList<>(objects.next());
+        addObjects(root, objectIds.items(), all);
+        return all;
+    }
+
+    private void addObjects(Piece piece, List<Object> byId, List<Object> all) {
+        for (int id : piece.defined[labels.indexOf(objects)]) {
+            all.add(byId.get(id));
+        }
+        if (piece instanceof Branch branch) {
+            branch.children.forEach(child -> addObjects(child, byId, all));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.weft.values;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The objects that an {@link Outline} takes to be unchanged unless the write barrier has reported them. They are those
+ * that only woven stores can change, and the JDK's that change only when woven code calls them or a view of them.
+ */
+final class Watched {
+    private static final Set<Class<?>> JDK = Set.of(
+            Object.class,
+            ArrayList.class,
+            LinkedList.class,
+            ArrayDeque.class,
+            PriorityQueue.class,
+            HashMap.class,
+            TreeMap.class,
+            EnumMap.class,
+            HashSet.class,
+            LinkedHashSet.class,
+            TreeSet.class,
+            ConcurrentHashMap.class,
+            ConcurrentSkipListMap.class,
+            ConcurrentLinkedQueue.class,
+            LinkedBlockingQueue.class,
+            AtomicBoolean.class,
+            AtomicInteger.class,
+            AtomicLong.class,
+            AtomicReference.class);
+
+    private static final Slot ACCESS_ORDER = Slot.of(LinkedHashMap.class, "accessOrder");
+
+    private Watched() {}
+
+    static boolean is(Object value, Kind kind) {
+        if (kind instanceof ObjectKind object && object.isWoven) {
+            return true;
+        }
+        Class<?> type = value.getClass();
+        return kind instanceof ArrayKind
+                || kind.is(Kind.IMMUTABLE)
+                || JDK.contains(type)
+                || (type == LinkedHashMap.class && ACCESS_ORDER.bits(value) == 0);
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import java.util.Objects;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
@@ -28,25 +29,41 @@ final class ArrayKind extends Kind {
         if (value instanceof Object[] elements) {
             return elements;
         }
-        long length = (long) Array.getLength(type.cast(value)) * primitive.width;
-        writer.need(length);
-        Out out = writer.out;
-        // With room for the numbers around it, lest they double a large buffer.
-        out.reserve((int) length + 16);
-        int at = out.size();
-        Memory.copy(value, firstElement, out.array(), FIRST_BYTE + at, length);
-        out.truncate(at + (int) length);
+ writer.need((long) Array.getLength(value) * primitive.width);
+        writeElements(value, writer.out);
         return NO_PARTS;
+    }
+
+    int width() {
+        return primitive.width;
+    }
+
+    void writeElements(Object array, Out out) {
+        int length = Math.multiplyExact(Array.getLength(type.cast(array)), primitive.width);
+        // With room for the numbers around it, lest they double a large buffer.
+        out.reserve(length + 16);
+        Memory.copy(array, firstElement, out.array(), FIRST_BYTE + out.size(), length);
+        out.truncate(out.size() + length);
+    }
+
+    /** An array of primitives with these bytes. */
+    Object arrayOf(byte[] bytes, int from, int length) {
+        Object array = newArray(length);
+        readElements(bytes, from, length, array);
+        return array;
     }
 
     @Override
     Object create(In head, int parts, GraphReader reader) {
+        return primitive == Primitive.NONE ? Array.newInstance(component, parts) : newArray(head.remaining());
+    }
+
+    private Object newArray(int bytes) {
         return switch (primitive) {
-            case NONE -> Array.newInstance(component, parts);
-            case LONG -> new long[head.remaining() / Long.BYTES];
-            case INT -> new int[head.remaining() / Integer.BYTES];
-            case BYTE -> new byte[head.remaining()];
-            default -> Array.newInstance(component, head.remaining() / primitive.width);
+            case LONG -> new long[bytes / Long.BYTES];
+            case INT -> new int[bytes / Integer.BYTES];
+            case BYTE -> new byte[bytes];
+            default -> Array.newInstance(component, bytes / primitive.width);
         };
     }
 
@@ -60,17 +77,20 @@ final class ArrayKind extends Kind {
             }
             return;
         }
-        In head = node.head;
-        int length = Array.getLength(node.value) * primitive.width;
-        if (node.value.getClass() != type || head.remaining() != length) {
-            throw new IllegalArgumentException("malformed input: an array of " + head.remaining() + " bytes");
+        readElements(node.head.array(), node.head.position(), node.head.remaining(), node.value);
+    }
+
+    private void readElements(byte[] bytes, int from, int length, Object array) {
+        Objects.checkFromIndexSize(from, length, bytes.length);
+        if (array.getClass() != type || (long) Array.getLength(array) * primitive.width != length) {
+            throw new IllegalArgumentException("malformed input: an array of " + length + " bytes");
         }
-        if (node.value instanceof boolean[] flags) {
+        if (array instanceof boolean[] flags) {
             for (int i = 0; i < length; i++) {
-                flags[i] = head.bool();
+                flags[i] = bytes[from + i] != 0;
             }
         } else {
-            Memory.copy(head.array(), FIRST_BYTE + head.skip(length), node.value, firstElement, length);
+            Memory.copy(bytes, FIRST_BYTE + from, array, firstElement, length);
         }
     }
 }

@@ -1,5 +1,8 @@
 package dev.weft.values;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.weft.wire.Out;
 import dev.weft.wire.In;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,18 +12,33 @@ import org.jspecify.annotations.Nullable;
 final class EnumKind extends Kind {
     private final Map<String, Enum<?>> constants = new HashMap<>();
 
+    /** By ordinal. */
+    private final List<byte[]> heads = new ArrayList<>();
+
     EnumKind(Class<?> type) {
         super(new Layout(Layout.Form.ENUM, type.getName()), IMMUTABLE);
         for (Object constant : type.getEnumConstants()) {
             constants.put(((Enum<?>) constant).name(), (Enum<?>) constant);
+            Out head = new Out();
+            Text.write(head, ((Enum<?>) constant).name());
+            heads.add(head.toBytes());
         }
     }
 
     @Override
     @Nullable
     Object[] write(Object value, GraphWriter writer) {
-        writer.text(((Enum<?>) value).name());
+        byte[] head = headOf((Enum<?>) value);
+        writer.out.raw(head, 0, head.length);
         return NO_PARTS;
+    }
+
+    byte[] headOf(Enum<?> constant) {
+        return heads.get(constant.ordinal());
+    }
+
+    @Nullable Object maybeNamed(In head) {
+        return constants.get(Text.read(head));
     }
 
     @Override

@@ -166,31 +166,32 @@ final class GraphReader implements Roster {
         if (tag >= Tag.NEW_TYPE) {
             return open(parent, part, type(tag), 0);
         }
-        parent.parts[part] = switch (tag) {
+        if (tag == Tag.SAME_OBJECT) {
+            sharesObjects = true;
+            parent.parts[part] = earlier(objects, body == null ? 0 : 1);
+        } else if (tag == Tag.SAME_STRING) {
+            parent.parts[part] = earlier(longStrings == null ? List.of() : longStrings, 0);
+        } else {
+            Object value = readUntyped(tag, in, kinds);
+            parent.parts[part] = value;
+            if (value instanceof String text && text.length() >= Tag.LONG_STRING) {
+                longStrings = longStrings == null ? new ArrayList<>() : longStrings;
+                longStrings.add(text);
+            }
+        }
+        return parent;
+    }
+
+    /** For a tag up to {@link Tag#STRING}. */
+    static @Nullable Object readUntyped(int tag, In in, Kinds kinds) {
+        return switch (tag) {
             case Tag.NULL -> null;
             case Tag.FALSE -> false;
             case Tag.TRUE -> true;
             case Tag.INT -> Integer.valueOf(in.i32());
             case Tag.LONG -> Long.valueOf(in.i64());
-            case Tag.STRING -> string();
-            case Tag.SAME_STRING -> earlier(longStrings == null ? List.of() : longStrings, 0);
-            default -> {
-                sharesObjects = true;
-                yield earlier(objects, body == null ? 0 : 1);
-            }
+            default -> kinds.literals.canonical(Text.read(in));
         };
-        return parent;
-    }
-
-    private String string() {
-        String text = kinds.literals.canonical(Text.read(in));
-        if (text.length() >= Tag.LONG_STRING) {
-            if (longStrings == null) {
-                longStrings = new ArrayList<>();
-            }
-            longStrings.add(text);
-        }
-        return text;
     }
 
     private Object earlier(List<?> known, int first) {

@@ -287,18 +287,12 @@ final class GraphWriter implements Roster {
             tape.add(value, out.size());
         }
         Kind marker = namesValues && value != null ? kinds.markers.maybeKind(value) : null;
-        if (value == null) {
-            out.u8(Tag.NULL);
-        } else if (marker != null) {
+        if (value != null && marker != null) {
             open(value, marker);
+        } else if (writeUntyped(value, out) || value == null) {
+            return;
         } else if (value instanceof String text) {
-            string(text);
-        } else if (value instanceof Integer number) {
-            out.u8(Tag.INT).i32(number);
-        } else if (value instanceof Long number) {
-            out.u8(Tag.LONG).i64(number);
-        } else if (value instanceof Boolean flag) {
-            out.u8(flag ? Tag.TRUE : Tag.FALSE);
+            longString(text);
         } else {
             Kind kind = kinds.of(value.getClass()).forValue(value);
             spoilIf((tape != null || outline != null) && kind.hasIdentity && kind != kinds.of(value.getClass()));
@@ -322,6 +316,24 @@ final class GraphWriter implements Roster {
                 open(value, kind);
             }
         }
+    }
+
+    /** Writes nothing and returns false if the value needs a type or a number. */
+    static boolean writeUntyped(@Nullable Object value, Out out) {
+        if (value == null) {
+            out.u8(Tag.NULL);
+        } else if (value instanceof String text && text.length() < Tag.LONG_STRING) {
+            Text.write(out.u8(Tag.STRING), text);
+        } else if (value instanceof Integer number) {
+            out.u8(Tag.INT).i32(number);
+        } else if (value instanceof Long number) {
+            out.u8(Tag.LONG).i64(number);
+        } else if (value instanceof Boolean flag) {
+            out.u8(flag ? Tag.TRUE : Tag.FALSE);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     /** Negative if the object is met for the first time. */
@@ -399,19 +411,17 @@ final class GraphWriter implements Roster {
         return kind.hasIdentity && !kind.is(Kind.IMMUTABLE);
     }
 
-    private void string(String text) {
-        if (text.length() >= Tag.LONG_STRING) {
-            int number = outline == null ? numberOf(text) : outline.numberOfString(text);
-            if (number >= 0) {
-                out.u8(Tag.SAME_STRING).varint(number);
-                if (tape != null) {
-                    tape.repeatsStrings = true;
-                }
-                return;
+    private void longString(String text) {
+        int number = outline == null ? numberOf(text) : outline.numberOfString(text);
+        if (number < 0) {
+            out.u8(Tag.STRING);
+            text(text);
+        } else {
+            out.u8(Tag.SAME_STRING).varint(number);
+            if (tape != null) {
+                tape.repeatsStrings = true;
             }
         }
-        out.u8(Tag.STRING);
-        text(text);
     }
 
     private int numberOf(String text) {

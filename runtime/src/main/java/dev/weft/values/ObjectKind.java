@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import java.util.Optional;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -41,10 +42,14 @@ final class ObjectKind extends Kind {
     /** Whether each store into its saved fields is one that the write barrier reports. */
     final boolean isWoven;
 
+    /** Raced: null until it is worked out, and empty if the class is not flat. */
+    @SuppressWarnings("NullableOptional")
+    private @Nullable Optional<FlatClass> flat;
+
     private final boolean keepsHashes;
     private final AtomicReference<IdentityHashMap<Object, Class<?>>> constants;
     private final @Nullable Slot hashCache;
-    private final Slot[] primitives;
+    final Slot[] primitives;
     private final boolean isBody;
     private final @Nullable Quirk quirk;
     private final @Nullable Object jdkConstant;
@@ -150,6 +155,23 @@ final class ObjectKind extends Kind {
     Kind forValue(Object value) {
         CarriedFields some = carried;
         return some == null ? this : some.kindOf(value, this);
+    }
+
+    /** Whether its objects are all in their saved fields, and reading one is no more than setting those. */
+    boolean isOnlyFields() {
+        return base == null && quirk == null && hashCache == null && !dropsFields && !is(HOOKED)
+                && layout.origin().isEmpty() && !Internals.isJdk(type);
+    }
+
+    /** Null if it has none, or if some of its objects carry fields. */
+    @Nullable
+    FlatClass flat(Kinds kinds) {
+        Optional<FlatClass> known = flat;
+        if (known == null) {
+            known = Optional.ofNullable(FlatClass.maybeOf(this, kinds));
+            flat = known;
+        }
+        return carried == null ? known.orElse(null) : null;
     }
 
     /** Whether its objects need no look at what they are or hold. */

@@ -74,6 +74,10 @@ enum Primitive {
     }
 
     long read(In in) {
+        return read(in, width);
+    }
+
+    static long read(In in, int width) {
         return switch (width) {
             case 8 -> in.i64();
             case 4 -> in.i32();

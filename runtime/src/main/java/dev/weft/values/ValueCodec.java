@@ -51,6 +51,11 @@ public final class ValueCodec implements Values {
 
     @Override
     public void write(Out out, @Nullable Object[] values, String what) {
+        int start = out.size();
+        if (FlatGraphs.write(values, out, kinds)) {
+            return;
+        }
+        out.truncate(start);
         GraphWriter writer = writer(out, MAX_CALL_BYTES, values);
         writer.writeCall(what);
         giveBack(writer);
@@ -78,6 +83,12 @@ public final class ValueCodec implements Values {
 
     @Override
     public @Nullable Object[] read(In in) {
+        int start = in.position();
+        @Nullable Object[] flat = FlatGraphs.read(in, kinds);
+        if (flat != null) {
+            return flat;
+        }
+        in.rewind(start);
         GraphReader reader = reader(in);
         @Nullable Object[] values = reader.readValues();
         giveBack(reader);

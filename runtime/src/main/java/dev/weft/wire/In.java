@@ -27,6 +27,11 @@ public final class In {
         return this;
     }
 
+    /** Goes back to a place that it has passed. */
+    public void rewind(int earlier) {
+        position = earlier;
+    }
+
     public int u8() {
         return bytes[skip(1)] & 0xFF;
     }

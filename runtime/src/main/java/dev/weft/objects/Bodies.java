@@ -6,6 +6,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.inspect.Metric;
 import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
+import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backends;
 import dev.weft.thread.Application;
@@ -151,6 +152,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public @Nullable StateEdit edit(Object body, byte[] state) {
+        return Tracking.edit(Identity.require(body), body, state, values);
+    }
+
+    @Override
     public StateDiff compare(Object body, byte[] state) {
         Identity identity = Identity.require(body);
         return values.compare(body, state, () -> Parts.saving(identity));
@@ -187,6 +193,7 @@ final class Bodies implements Application {
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
+        Identity.require(body).tracker = null;
         long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));
         return replaced;

@@ -310,6 +310,14 @@ public final class Hooks {
 
     /** Before a store into the target. Gives what to pass to {@link #changed}. */
     public static @Nullable Object changing(@Nullable Object target) {
+        Object again = admit(target);
+        if (Tracking.any) {
+            Tracking.changing(target);
+        }
+        return again;
+    }
+
+    private static @Nullable Object admit(@Nullable Object target) {
         boolean admitted = Parts.any && target != null && !PartType.isIgnored(target) && Parts.changing(target);
         if (Barrier.armed != 0) {
             ChangeReports.changing(target);
@@ -323,7 +331,37 @@ public final class Hooks {
         return target;
     }
 
+    /** As {@link #changingByCall}, for a call that changes a map or a set under this key alone. */
+    public static @Nullable Object changingKey(@Nullable Object table, @Nullable Object key) {
+        admit(table);
+        if (Tracking.any) {
+            Tracking.changingKey(table, key);
+        }
+        return table;
+    }
+
+    public static void changedKey(@Nullable Object table, @Nullable Object key) {
+        lookAgain(table);
+        if (Tracking.any) {
+            Tracking.changingKey(table, key);
+        }
+    }
+
+    /** Before the JDK is given a supplier of the containers that it will fill. */
+    public static void changingUnseen() {
+        if (Tracking.any) {
+            Tracking.changingUnseen();
+        }
+    }
+
     public static void changed(@Nullable Object target) {
+        lookAgain(target);
+        if (Tracking.any) {
+            Tracking.changing(target);
+        }
+    }
+
+    private static void lookAgain(@Nullable Object target) {
         if (Parts.any && target != null && !PartType.isStillIgnored(target)) {
             Parts.changing(target);
         }
@@ -334,7 +372,7 @@ public final class Hooks {
 
     /** Takes and gives the last target of this store, which is passed to {@link #changed} when the loop ends. */
     public static @Nullable Object changingInLoop(@Nullable Object target, @Nullable Object last) {
-        if ((Parts.any || Barrier.armed != 0) && target != last) {
+        if ((Parts.any || Barrier.armed != 0 || Tracking.any) && target != last) {
             changed(last);
             changing(target);
         }

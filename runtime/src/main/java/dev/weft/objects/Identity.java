@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
+import dev.weft.values.ChangeTracker;
 import dev.weft.values.Roster;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,9 @@ public final class Identity {
 
     /** Null until the body's code has reached outside it. */
     volatile Parts.@Nullable Owner owner;
+
+    /** Null unless the body is large; see {@link Tracking}. The object's saver sets it, while it has the others stopped. */
+    volatile @Nullable ChangeTracker tracker;
 
     /** One hold of a {@link Lock}. */
     record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {}

@@ -159,6 +159,12 @@ final class Causality {
         return history.then(state, deps, site.ledger.unsaved);
     }
 
+    /** Whether the cell's state has no version that may be void, and its next will have none. */
+    boolean isSettled(Cell cell) {
+        History history = cell.history;
+        return history != null && history.versions().isEmpty() && !cell.seen.any(site.ledger.unsaved);
+    }
+
     /** The cell reflects this record from now on. */
     void saw(Cell cell, long stamp) {
         cell.seen = cell.seen.union(Deps.of(cell.shard, stamp));

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.model.StateEdit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -69,6 +70,10 @@ final class Cell {
     /** Turns the state into bytes or back. There is one at a time. */
     @Nullable
     Strand saver;
+
+    /** The saver's: what its snapshot changes in the last state, if it has found that without writing all of it. */
+    @Nullable
+    StateEdit edit;
 
     /** While set, no other thread runs in the object. */
     volatile @Nullable Strand frozenBy;

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * An object's last written state, with what it takes to undo the versions that depend on records not known to be saved.
- * Immutable.
+ * Immutable, but that a large state's bytes may be overwritten by the write that replaces it. So nobody else keeps them.
  *
  * <p>Stored as the state, then each version's dependencies and patch, oldest first, then the length of those in four
  * bytes.
@@ -24,6 +24,9 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
      * @param undo turns its state into the one before
      */
     record Version(Deps added, byte[] undo) {}
+
+    /** What follows a stored state that has no versions. */
+    static final byte[] NO_VERSIONS = new byte[Integer.BYTES];
 
     static History of(byte[] state) {
         return new History(state, List.of(), Deps.NONE);

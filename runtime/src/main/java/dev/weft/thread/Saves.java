@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.model.StateEdit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -106,16 +107,18 @@ final class Saves {
         return existed;
     }
 
-    /** For the saver: the live state, with everybody's changes. */
+    /** For the saver: the live state, with everybody's changes. Or else the last state, and an edit to it in the cell. */
     byte[] whole(Strand saver, Cell cell) {
         Object body = Objects.requireNonNull(cell.body);
         Snapshots.freeze(saver, cell);
         byte[] last = cell.state();
-        if (last != null && !Updates.of(cell).isEmpty()) {
+        boolean isMidway = last != null && !Updates.of(cell).isEmpty();
+        if (last != null && isMidway) {
             Updates.requireReadable(cell);
             Updates.requireWhole(cell, site.app.compare(body, last), ALL);
         }
-        byte[] state = site.app.save(body);
+        cell.edit = last == null || isMidway ? null : site.app.edit(body, last);
+        byte[] state = last != null && cell.edit != null ? last : site.app.save(body);
         if (cell.watched > 0 || cell.unsavedFrames > 0 || (saver.frame != null && saver.frame.owed != 0)) {
             try (var _ = site.loop.lock()) {
                 cover(cell, cell.frames());
@@ -171,7 +174,10 @@ final class Saves {
         try {
             byte[] state = encode(strand, cell, kind);
             Snapshots.thaw(cell);
-            if (!Arrays.equals(state, cell.state())) {
+            StateEdit edit = cell.edit;
+            if (edit != null && edit.isEmpty()) {
+                edit.apply(true);
+            } else if (edit != null || !Arrays.equals(state, cell.state())) {
                 write(strand, cell, state);
             }
             written = true;
@@ -179,6 +185,7 @@ final class Saves {
                 cell.heldTouched = 0; // before the next saver looks, or it would leave these fields to this release
             }
         } finally {
+            cell.edit = null;
             if (cell.covering) {
                 uncover(cell, written);
             }
@@ -256,10 +263,17 @@ final class Saves {
         }
 
         private void send() {
-            History history = state == null ? null : site.causality.next(cell, state);
+            StateEdit edit = cell.edit;
+            // With no version to undo and nothing left to depend on, nobody needs the last state's bytes any more.
+            boolean isAlone = edit != null && !cell.borrowed && site.causality.isSettled(cell);
+            byte[] patch = edit != null && isAlone ? edit.patch(History.NO_VERSIONS) : null;
+            byte[] next = edit != null ? edit.apply(isAlone) : state;
+            History history = next == null ? null : isAlone ? History.of(next) : site.causality.next(cell, next);
             cell.history = history;
             if (cell.borrowed) {
                 site.loans.write(cell);
+            } else if (patch != null) {
+                site.causality.saw(cell, site.patch(cell.shard, cell.ref, patch));
             } else {
                 site.causality.saw(cell, site.write(cell.shard, cell.ref, history == null ? null : history.encode()));
             }

@@ -132,6 +132,14 @@ final class Site implements Messenger {
         return stamp;
     }
 
+    /** As {@link #write}, with a patch to the stored value. */
+    long patch(int shard, Ref ref, byte[] patch) {
+        exports.beforeWrite(shard, ref);
+        long stamp = shards().patch(shard, ref, patch);
+        causality.wrote(shard, ref, stamp);
+        return stamp;
+    }
+
     /** Whether a thread would fail if this member left now. */
     boolean isBusy() {
         return loans.isBorrowing()

@@ -1,9 +1,9 @@
 package dev.weft.values;
 
-import java.util.Objects;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays. Primitives are copied into the head in bulk; references are the parts. */
@@ -29,7 +29,7 @@ final class ArrayKind extends Kind {
         if (value instanceof Object[] elements) {
             return elements;
         }
- writer.need((long) Array.getLength(value) * primitive.width);
+        writer.need((long) Array.getLength(value) * primitive.width);
         writeElements(value, writer.out);
         return NO_PARTS;
     }

@@ -59,7 +59,8 @@ final class Buckets {
 
     /** False once the table has grown, or if a value has pieces of its own. */
     boolean fit(List<Piece> children) {
-        return !hasGrown() && !children.isEmpty()
+        return !hasGrown()
+                && !children.isEmpty()
                 && children.stream().allMatch(child -> child instanceof Block && child.parts.length % stride == 0);
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import dev.weft.RefusedError;
+import dev.weft.model.StateEdit;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
 import java.util.Arrays;
@@ -36,12 +37,12 @@ public final class ChangeTracker {
     private int rest;
     private int lastRest;
 
-    /** Before or after a change to the object. Returns false if that is in no tracked state. */
+    /** Before or after a change to the object. False if that is known not to be in the state. */
     public synchronized boolean changed(Object target) {
         return outline == null || outline.changed(target);
     }
 
-    /** As {@link #changed(Object)}, for a change to a map or a set under this key alone. */
+    /** For a change to a map or a set under this key alone. False, and nothing is noted, unless it can follow that. */
     public synchronized boolean changed(Object table, @Nullable Object key) {
         return outline == null || outline.changed(table, key);
     }
@@ -113,8 +114,8 @@ public final class ChangeTracker {
         }
 
         @Override
-        public byte[] apply() {
-            byte[] next = splice.apply();
+        public byte[] apply(boolean inPlace) {
+            byte[] next = splice.apply(inPlace);
             synchronized (ChangeTracker.this) {
                 state = outline == made ? next : null;
             }

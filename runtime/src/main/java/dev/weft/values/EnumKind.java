@@ -1,10 +1,10 @@
 package dev.weft.values;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.weft.wire.Out;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ final class EnumKind extends Kind {
         return heads.get(constant.ordinal());
     }
 
-    @Nullable Object maybeNamed(In head) {
+    @Nullable
+    Object maybeNamed(In head) {
         return constants.get(Text.read(head));
     }
 

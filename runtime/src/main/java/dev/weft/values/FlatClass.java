@@ -27,7 +27,8 @@ final class FlatClass {
      * @param type the bytes that give that kind
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    private record Part(long offset, Class<?> declared, @Nullable Kind kind, byte[] type) {}
+    private record Part(
+            long offset, Class<?> declared, @Nullable Kind kind, byte[] type) {}
 
     private final Class<?> type;
 
@@ -71,7 +72,8 @@ final class FlatClass {
                 parts.add(new Part(slot.offset, declared, null, Bytes.NONE));
                 continue;
             }
-            Kind of = declared.isEnum() || (declared.isArray() && declared.componentType().isPrimitive())
+            Kind of = declared.isEnum()
+                            || (declared.isArray() && declared.componentType().isPrimitive())
                     ? kinds.of(declared)
                     : null;
             if (!(of instanceof EnumKind || of instanceof ArrayKind)) {
@@ -118,7 +120,10 @@ final class FlatClass {
         }
         // An empty array may be one of the markers.
         int length = held == null ? 0 : Array.getLength(held);
-        if (held == null || length == 0 || !(part.kind instanceof ArrayKind kind) || length > MOST_ARRAY_BYTES / kind.width()) {
+        if (held == null
+                || length == 0
+                || !(part.kind instanceof ArrayKind kind)
+                || length > MOST_ARRAY_BYTES / kind.width()) {
             return false;
         }
         for (int i = 0; i < index; i++) {

@@ -1,6 +1,5 @@
 package dev.weft.values;
 
-import java.util.Optional;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -11,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -159,8 +159,13 @@ final class ObjectKind extends Kind {
 
     /** Whether its objects are all in their saved fields, and reading one is no more than setting those. */
     boolean isOnlyFields() {
-        return base == null && quirk == null && hashCache == null && !dropsFields && !is(HOOKED)
-                && layout.origin().isEmpty() && !Internals.isJdk(type);
+        return base == null
+                && quirk == null
+                && hashCache == null
+                && !dropsFields
+                && !is(HOOKED)
+                && layout.origin().isEmpty()
+                && !Internals.isJdk(type);
     }
 
     /** Null if it has none, or if some of its objects carry fields. */

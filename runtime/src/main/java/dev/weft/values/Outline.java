@@ -116,7 +116,7 @@ final class Outline implements Roster {
             branch.changedKeys.add(Objects.hashCode(key));
             return true;
         }
-        return changed(table);
+        return false;
     }
 
     private @Nullable Piece homeOf(Object target) {

@@ -84,9 +84,9 @@ final class Splice {
         }
     }
 
-    /** The new state. It is the old array, overwritten, if no byte has to move. */
-    byte[] apply() {
-        boolean inPlace = edits.stream().allMatch(edit -> edit.end - edit.start == edit.bytes.length);
+    /** The new state. It is the old array, overwritten, if that is allowed and no byte has to move. */
+    byte[] apply(boolean mayOverwrite) {
+        boolean inPlace = mayOverwrite && edits.stream().allMatch(edit -> edit.end - edit.start == edit.bytes.length);
         // Copying spares the clearing of the new array, and has the bytes before the first edit in place.
         byte[] next = inPlace ? state : Arrays.copyOf(state, (int) length);
         int shift = 0;

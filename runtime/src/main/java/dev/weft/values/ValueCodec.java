@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import dev.weft.model.StateDiff;
+import dev.weft.model.StateEdit;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
@@ -98,6 +99,10 @@ public final class ValueCodec implements Values {
     @Override
     public byte[] save(Object body) {
         ObjectKind kind = kinds.ofBody(body.getClass());
+        byte[] flat = saveFlat(body, kind);
+        if (flat != null) {
+            return flat;
+        }
         Drafts.Entry entry = kind.hasBeenLarge ? drafts.take(body) : null;
         Revision.Draft revised = entry == null ? null : revise(entry);
         if (revised == null) {
@@ -107,9 +112,28 @@ public final class ValueCodec implements Values {
         return revised.state();
     }
 
+    private byte @Nullable [] saveFlat(Object body, ObjectKind kind) {
+        FlatClass flat = kind.flat(kinds);
+        if (flat == null) {
+            return null;
+        }
+        Out out = scratch.take();
+        if (!flat.write(body, out.u8(Tag.VERSION).u8(1), kinds)) {
+            scratch.giveBack(out);
+            return null;
+        }
+        byte[] state = scratch.finish(out);
+        kinds.references.enrol(body, state, flat.roster(body));
+        return state;
+    }
+
     @Override
     public @Nullable StateEdit edit(Object body, byte[] state, ChangeTracker tracker) {
-        return tracker.edit(kinds, scratch, body, state);
+        StateEdit edit = tracker.edit(kinds, scratch, body, state);
+        if (edit != null) {
+            drafts.take(body); // its bytes may be overwritten
+        }
+        return edit;
     }
 
     private Revision.@Nullable Draft revise(Drafts.Entry entry) {
@@ -176,7 +200,18 @@ public final class ValueCodec implements Values {
 
     @Override
     public void load(Object body, byte[] state) {
-        GraphReader reader = reader(new In(state));
+        FlatClass flat = kinds.ofBody(body.getClass()).flat(kinds);
+        In in = new In(state);
+        if (flat != null
+                && in.u8() == Tag.VERSION
+                && in.u8() == 1
+                && flat.read(body, in, kinds)
+                && in.remaining() == 0) {
+            kinds.references.enrol(body, state, flat.roster(body));
+            return;
+        }
+        in.rewind(0);
+        GraphReader reader = reader(in);
         reader.readBody(body);
         kinds.references.enrol(body, state, reader.roster());
         giveBack(reader);

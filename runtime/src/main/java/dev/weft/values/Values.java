@@ -3,6 +3,7 @@ package dev.weft.values;
 import dev.weft.LogicalThread;
 import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
+import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;

@@ -1,13 +1,17 @@
 package dev.weft.values;
 
+import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,7 +29,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * The objects that an {@link Outline} takes to be unchanged unless the write barrier has reported them. They are those
  * that only woven stores can change, and the JDK's that change only when woven code calls them or a view of them.
  */
-final class Watched {
+public final class Watched {
     private static final Set<Class<?>> JDK = Set.of(
             Object.class,
             ArrayList.class,
@@ -49,7 +53,22 @@ final class Watched {
 
     private static final Slot ACCESS_ORDER = Slot.of(LinkedHashMap.class, "accessOrder");
 
+    private static final Slot MAP_OF_SET = Slot.of(TreeSet.class, "m");
+
     private Watched() {}
+
+    /** Whether a change to the value may be one to a collection of the JDK's that it shows or comes from. */
+    public static boolean mayBeView(Object value) {
+        Class<?> type = value.getClass();
+        return type == TreeSet.class
+                ? !(MAP_OF_SET.get(value) instanceof TreeMap)
+                : type.getClassLoader() == null
+                        && (value instanceof Collection
+                                || value instanceof Map
+                                || value instanceof Iterator
+                                || value instanceof Map.Entry)
+                        && !Modifier.isPublic(type.getModifiers());
+    }
 
     static boolean is(Object value, Kind kind) {
         if (kind instanceof ObjectKind object && object.isWoven) {

@@ -58,18 +58,39 @@ final class ChangeSites {
 
     private final List<Integer> inLocals = new ArrayList<>();
 
+    /** The local that has the key under which the call in hand changes its receiver, or -1. */
+    private int keyLocal = -1;
+
+    /** Whether this is a constructor that may give its object away before it has stored into it for the last time. */
+    private final boolean leaksThis;
+
     /** Writes the start of the method. */
     ChangeSites(MethodWeaver site, Map<Integer, Integer> tightLoops) {
         this.site = site;
         for (int i = 0; i < site.listing.size(); i++) {
             producers.put(site.operands.output(i), i);
         }
+        leaksThis = site.isNamed(Names.CONSTRUCTOR)
+                && producers.keySet().stream().anyMatch(value -> value != null && value.isThis && isGivenAway(value));
         tightLoops.forEach(this::planLoop);
+    }
+
+    private boolean isGivenAway(Operands.Value self) {
+        return self.consumers.stream().anyMatch(consumer -> switch (site.listing.at(consumer)) {
+            case FieldInstruction access
+            when access.opcode() != Opcode.PUTSTATIC ->
+                access.opcode() == Opcode.PUTFIELD && site.operands.input(consumer, 0) != self;
+            case InvokeInstruction call ->
+                !call.name().equalsString(Names.CONSTRUCTOR)
+                        || site.operands.input(consumer, 0) != self
+                        || site.owner.hierarchy.isWoven(call.owner().asInternalName());
+            case null, default -> true;
+        });
     }
 
     /** Whether a method reference must go through a bridge, so that its call is woven. */
     static boolean isWoven(Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
-        return !operands(hierarchy, opcode, owner, name, type).isEmpty();
+        return !operands(hierarchy, opcode, owner, name, type).isEmpty() || JdkEffects.fillsSupplied(owner, type);
     }
 
     void before(int index) {
@@ -101,8 +122,12 @@ final class ChangeSites {
         }
         for (int local : inLocals) {
             site.code.aload(local);
-            site.hook("changed");
+            if (keyLocal >= 0) {
+                site.code.aload(keyLocal);
+            }
+            site.hook(keyLocal >= 0 ? "changedKey" : "changed");
         }
+        keyLocal = -1;
         onStack = false;
         inLocals.clear();
         if (site.listing.at(index) instanceof InvokeInstruction call
@@ -141,8 +166,10 @@ final class ChangeSites {
         if (!(site.listing.at(index) instanceof FieldInstruction access) || access.opcode() != Opcode.PUTFIELD) {
             return null;
         }
-        boolean constructs =
-                site.isNamed(Names.CONSTRUCTOR) && (site.operands.input(index, 0).isThis || !site.operands.thisIsFixed);
+        boolean constructs = site.isNamed(Names.CONSTRUCTOR)
+                && (site.operands.input(index, 0).isThis
+                        ? !(leaksThis && site.initialised)
+                        : !site.operands.thisIsFixed);
         if (constructs || site.owner.hierarchy.isShared(access.owner().asInternalName())) {
             return null;
         }
@@ -321,17 +348,27 @@ final class ChangeSites {
                 call.name().stringValue(),
                 type);
         operands.removeIf(operand -> operand.index < 0 && isFreshBuilder(index));
+        if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type)) {
+            site.hook("changingUnseen");
+        }
         if (operands.isEmpty()) {
             return;
         }
         int[] slots = site.storeArguments(type);
+        if (operands.equals(List.of(new Operand(-1, BY_CALL)))
+                && JdkEffects.changesByKey(call.name().stringValue(), type)) {
+            keyLocal = slots[0];
+        }
         for (Operand operand : operands) {
             if (operand.index < 0) {
                 site.code.dup();
             } else {
                 site.code.aload(slots[operand.index]);
             }
-            site.hook(operand.hook);
+            if (keyLocal >= 0) {
+                site.code.aload(keyLocal);
+            }
+            site.hook(keyLocal >= 0 ? "changingKey" : operand.hook);
             if (!operand.hook.equals(READING)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());

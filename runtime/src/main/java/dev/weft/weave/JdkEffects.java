@@ -47,6 +47,9 @@ final class JdkEffects {
             java/lang/reflect/(Field|Array)|java/lang/invoke/VarHandle|(sun|jdk/internal)/misc/Unsafe|\
             java/util/concurrent/atomic/\\w*Updater""");
 
+    private static final Set<String> BY_KEY =
+            Names.words("add put putIfAbsent remove replace merge compute computeIfAbsent computeIfPresent");
+
     private JdkEffects() {}
 
     /** Whether it is one of the JDK's types whose methods may change their receiver. */
@@ -80,6 +83,9 @@ final class JdkEffects {
                     ? index == 2
                     : index == 0 && method.matches("(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
         }
+        if (owner.startsWith("java/util/Base64$")) {
+            return index == 1 && parameter.isArray();
+        }
         if (parameter.isArray()) {
             return parameter.componentType().isPrimitive()
                     ? !ARRAY_READER.matcher(method).matches()
@@ -111,5 +117,17 @@ final class JdkEffects {
     /** Whether the method fills an object that a callback has given it, and returns that. */
     static boolean changesResult(String owner, String method) {
         return owner.startsWith("java/util/stream/") && (method.equals("collect") || method.equals("toArray"));
+    }
+
+    /** Whether the method takes a supplier of containers to fill, which need not be new nor become its result. */
+    static boolean fillsSupplied(String owner, MethodTypeDesc type) {
+        return owner.startsWith("java/util/stream/") && type.descriptorString().matches(".*/function/Supplier;.*\\).*");
+    }
+
+    /** Whether a hash map's or a hash set's method of this shape changes only the entry of its first argument. */
+    static boolean changesByKey(String method, MethodTypeDesc type) {
+        return BY_KEY.contains(method)
+                && type.parameterCount() > 0
+                && type.parameterType(0).equals(ConstantDescs.CD_Object);
     }
 }

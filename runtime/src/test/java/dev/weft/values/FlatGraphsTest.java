@@ -61,7 +61,8 @@ class FlatGraphsTest {
 
     @Test
     void aFlatObjectTakesTheShortCut() {
-        assertThat(FlatGraphs.write(new Object[] {1, new Flat()}, new Out(), kinds)).isTrue();
+        assertThat(FlatGraphs.write(new Object[] {1, new Flat()}, new Out(), kinds))
+                .isTrue();
         assertThat(FlatGraphs.read(new In(walked(1, new Flat())), kinds)).hasSize(2);
         assertAgree(new Flat());
     }

@@ -2,6 +2,7 @@ package dev.weft.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.model.StateEdit;
 import dev.weft.store.Patch;
 import dev.weft.wire.Out;
 import java.time.DayOfWeek;
@@ -108,11 +109,7 @@ class OutlineTest {
         }
 
         <T> T told(T table, Object key) {
-            if (random.nextInt(10) == 0) {
-                return told(table);
-            }
-            tracker.changed(table, key);
-            return table;
+            return random.nextInt(10) > 0 && tracker.changed(table, key) ? table : told(table);
         }
 
         void change() {
@@ -155,7 +152,7 @@ class OutlineTest {
                 byte[] stored = afresh.out.raw(TRAILER, 0, TRAILER.length).toBytes();
                 assertThat(Arrays.mismatch(Patch.apply(state, patch), stored)).isEqualTo(-1);
             }
-            state = edit == null ? expected : edit.apply();
+            state = edit == null ? expected : edit.apply(true);
             assertThat(Arrays.mismatch(state, expected)).isEqualTo(-1);
             if (edit instanceof Roster roster) {
                 List<Object> objects = roster.objects();
@@ -191,7 +188,7 @@ class OutlineTest {
         run.tracker.changed(run.stock.byKey, "new");
         run.stock.byKey.put("new", new Item());
         StateEdit edit = codecs.codec.edit(run.stock, run.state, run.tracker);
-        Stock saved = codecs.load(Stock.class, edit.apply());
+        Stock saved = codecs.load(Stock.class, edit.apply(true));
         assertThat(saved.byKey).containsKey("new");
         assertThat(saved.byKey.values()).filteredOn(item -> item.amount > 0).hasSizeLessThan(100);
     }

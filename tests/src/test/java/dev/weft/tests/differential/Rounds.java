@@ -10,6 +10,7 @@ import dev.weft.tests.differential.programs.Freight;
 import dev.weft.tests.differential.programs.Habits;
 import dev.weft.tests.differential.programs.Interrupts;
 import dev.weft.tests.differential.programs.Language;
+import dev.weft.tests.differential.programs.LargeStates;
 import dev.weft.tests.differential.programs.Libraries;
 import dev.weft.tests.differential.programs.Lifecycle;
 import dev.weft.tests.differential.programs.Limits;
@@ -65,6 +66,7 @@ public final class Rounds {
             Habits.class,
             Libraries.class,
             Copies.class,
+            LargeStates.class,
             Freight.class,
             Lifecycle.class,
             Refusals.class,

@@ -105,6 +105,9 @@ public final class Operations {
                     client.ask("grow " + 1000 * kilobytes + " " + shape);
                     client.ask("change");
                     watch(cluster, client, "change", object);
+                    if (shape.equals("map")) {
+                        watch(cluster, client, "swap", object);
+                    }
                     Traffic reads = watch(cluster, client, "read", object);
                     if (reads.dirtiedBytes() > 0 || reads.sentBytes() > 0) {
                         throw new UserError("read-only calls touched a disk or a backup: " + reads);

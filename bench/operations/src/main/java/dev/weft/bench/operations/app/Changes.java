@@ -13,6 +13,7 @@ final class Changes {
     private final Map<Integer, Long> expected = new HashMap<>();
     private String key = "";
     private int slots;
+    private int swaps;
 
     private Ledger ledger() {
         return Weft.get(Ledger.class, key);
@@ -35,6 +36,12 @@ final class Changes {
             ledger.put(slot, amount);
             expected.put(slot, amount);
         });
+        return times.count() + " " + times;
+    }
+
+    String swap() throws Exception {
+        Ledger ledger = ledger();
+        Times times = Times.of(() -> Orders.check(ledger.swap(swaps++) == slots + 1, "the map's size"));
         return times.count() + " " + times;
     }
 

@@ -47,6 +47,13 @@ public class Ledger {
         }
     }
 
+    /** Adds an entry to the map, and removes the one that was added before it. */
+    public synchronized int swap(int number) {
+        entries.put("new-" + number, new Entry("note"));
+        entries.remove("new-" + (number - 1));
+        return entries.size();
+    }
+
     public synchronized long get(int slot) {
         return numbers.length > 0 ? numbers[slot] : Objects.requireNonNull(entries.get("key-" + slot)).amount;
     }

@@ -36,6 +36,7 @@ public final class Orders {
                 case "first-interrupt" -> Waits.firstInterrupt();
                 case "grow" -> changes.grow(words[2].equals("map"), number);
                 case "change" -> changes.change();
+                case "swap" -> changes.swap();
                 case "read" -> changes.read();
                 case "dijkstra" -> Computing.dijkstra(number);
                 case "trips" -> Trip.rate(number, Trip.Mode.valueOf(words[2]));

@@ -1,4 +1,4 @@
-package dev.weft.values;
+package dev.weft.model;
 
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +12,6 @@ public interface StateEdit {
      */
     byte @Nullable [] patch(byte[] trailer);
 
-    /** Gives the new state, and may overwrite the last one's array for it. */
-    byte[] apply();
+    /** Gives the new state. With {@code inPlace}, it may overwrite the last one's array for that. */
+    byte[] apply(boolean inPlace);
 }

@@ -1,0 +1,90 @@
+package dev.weft.objects;
+
+import dev.weft.model.StateEdit;
+import dev.weft.thread.Frame;
+import dev.weft.values.ChangeTracker;
+import dev.weft.values.IdentityHashes;
+import dev.weft.values.Values;
+import dev.weft.values.Watched;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write barrier's third use: it tells a large body's {@link ChangeTracker} what the body's frames change.
+ *
+ * <p>Why no change is missed:
+ *
+ * <ol>
+ *   <li>Only a body that has never reached outside itself is tracked. So its parts are known only to its own frames, and
+ *       to the JDK's code that {@code weave.Purity} lists: no other thread, native method or reflection has them.
+ *   <li>Woven code reports each store, and each call that may change an object of the JDK's, before and after it. A
+ *       snapshot may come between the two, but not between the change and both.
+ *   <li>Of the JDK's objects, only those that are {@link Watched} are trusted to have been reported. A change through a
+ *       view that does not lead to its collection, or by a collector, drops the tracking.
+ *   <li>An undoing drops it too, and so does any save that it has not made itself.
+ * </ol>
+ */
+final class Tracking {
+    /** Whether any body in this process has been tracked. Woven code asks first. */
+    static boolean any;
+
+    private Tracking() {}
+
+    /** Null if the body needs an ordinary save. */
+    static @Nullable StateEdit edit(Identity identity, Object body, byte[] state, Values values) {
+        if (identity.owner != null || state.length < ChangeTracker.LEAST_BYTES) {
+            identity.tracker = null;
+            return null;
+        }
+        ChangeTracker tracker = identity.tracker;
+        if (tracker == null) {
+            tracker = new ChangeTracker();
+            identity.tracker = tracker;
+            any = true;
+        }
+        return values.edit(body, state, tracker);
+    }
+
+    static void changing(@Nullable Object target) {
+        // Each tracked object has an identity hash, and few others do. A view of the JDK's has none, but leads to one.
+        if (target != null && (IdentityHashes.mayHaveHash(target) || isJdks(target))) {
+            ChangeTracker tracker = current();
+            if (tracker != null && !report(tracker, target) && Watched.mayBeView(target)) {
+                tracker.lose();
+            }
+        }
+    }
+
+    static void changingKey(@Nullable Object table, @Nullable Object key) {
+        ChangeTracker tracker = table == null ? null : current();
+        if (tracker != null && table != null && !tracker.changed(table, key)) {
+            changing(table);
+        }
+    }
+
+    /** The JDK is about to change whatever a callback gives it. */
+    static void changingUnseen() {
+        ChangeTracker tracker = current();
+        if (tracker != null) {
+            tracker.lose();
+        }
+    }
+
+    private static boolean isJdks(Object value) {
+        return value.getClass().getClassLoader() == null && !value.getClass().isArray();
+    }
+
+    private static @Nullable ChangeTracker current() {
+        Frame frame = ObjectSpace.frame();
+        return frame == null || !frame.hasBody() ? null : Identity.require(frame.body()).tracker;
+    }
+
+    /** Whether the target, or something that a change to it goes to, is in the state. */
+    private static boolean report(ChangeTracker tracker, Object target) {
+        boolean found = tracker.changed(target);
+        for (var getter : PartType.of(target).backings) {
+            Object backing = getter.apply(target);
+            found |= backing != null && backing != target && report(tracker, backing);
+        }
+        return found;
+    }
+}

@@ -24,6 +24,33 @@ That halves the cost, which still grows with the state. Many small objects remai
 **Limits.** A tape costs memory, so only the last 8 bodies of over 16 KB have one, held softly. A revision gives up where
 an edit would renumber a shared object or a type, and a body whose revisions fail gets a tape less and less often.
 
+# Saving only what has changed
+
+**Problem.** With revisions, one change in a 10 MB map still took 71 ms. The same change in a 10 MB array took 8.2 ms, which was
+the floor of the path: four copies of the state and two comparisons, most of them under the loop lock.
+
+**Options.**
+
+| Option | Outcome |
+| --- | --- |
+| A quicker scan | 312,500 entries are a million cache misses, however tight the loop. |
+| A subclass of `HashMap` that notes its keys | Sees every access, but `getClass()` would differ, and it does nothing for the values. |
+| A card table by identity hash | Other objects' stores would dirty a third of the blocks on a busy node. |
+| The write barrier, which escaped state had brought meanwhile | Chosen. The options above it in this file had turned it down for a cost that is now paid anyway. |
+
+An `Outline` maps each object to a block of about 2 KB. A hash table's call sites also report the key, since listing the table to
+find a new entry would alone take several milliseconds. The state stays one array, which an edit of equal length overwrites. A rope would
+spare an insertion its one copy, but every reader of a state would have had to change.
+
+**What it does not trust.** A missed report would be a lost write, so each doubt falls back to a revision: a body that has reached
+outside itself, an entry's `setValue`, a view of a `TreeSet`, a collector with a supplier. Objects of the JDK that are not on a short
+list are written at every save. Going through the barrier's exemptions found three that would have lost writes: a constructor's stores
+after it has given `this` away, `Base64`'s output array, and `groupingBy` into a map of the state.
+
+**Measured.** MEASURED
+
+**Limits.** A body that logs or reads a mutable static has all its parts claimed at each save, and is revised as before.
+
 # Saving a huge state
 
 **Problem.** With two copies of `DifferentialTest` on four cores, saving a 65 MB object stalled its node for 2 to 3 s, and

@@ -50,3 +50,20 @@ switch's keys, and javac keeps the meaning of an enum switch's keys in another c
 - The check for a library's own hash table looked only at `Set` and `Map`. Guava's `ImmutableMultiset` is neither, and was
   copied with identity-hashed keys. It now covers any unsorted collection that serialises itself and holds an array.
 - Carried values were first held strongly in a weak map. A removed back-pointer would have kept its owner alive for ever.
+
+## The cost of small values
+
+A `peak` plan writes and reads about 50 small graphs. They took 43 µs, and each allocated 250 to 850 bytes. `CodecBenchmark`, in
+nanoseconds and allocated bytes; each column is one run on a loaded machine, so only large differences in time count:
+
+| | At first | Writer, reader and stack reused; fields by offset | With `FlatClass` |
+| --- | --- | --- | --- |
+| Save a counter and two arrays (297 bytes) | 254, 832 | 345 against 403, 376 | 158, 336 |
+| Load it | 264, 824 | 268 against 333, 312 | 126, 272 |
+| Write a record of numbers and an array | 284, 448 | 354 against 420, 16 | 102, 0 |
+| Read it | 303, 688 | 443 against 490, 136 | 120, 120 |
+| Write an `int` result | 60, 264 | 81 against 75, 0 | 18, 0 |
+
+The middle column ran beside the first version, under more load. Reuse took away the garbage but only a seventh of the time: the
+profile stayed flat, with no method over 7%. Only bypassing the walk helped. `FlatClass` is a table for each class and not generated
+code, which would have to be compiled again for every class in every process; that was not tried.

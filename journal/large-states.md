@@ -47,7 +47,8 @@ outside itself, an entry's `setValue`, a view of a `TreeSet`, a collector with a
 list are written at every save. Going through the barrier's exemptions found three that would have lost writes: a constructor's stores
 after it has given `this` away, `Base64`'s output array, and `groupingBy` into a map of the state.
 
-**Measured.** MEASURED
+**Measured.** `bin/bench-operations changes` on a loaded machine: 1.1 ms for that change, and 1.6 ms to add one entry and remove
+another, against 0.7 ms in a map of 1 KB.
 
 **Limits.** A body that logs or reads a mutable static has all its parts claimed at each save, and is revised as before.
 

@@ -23,15 +23,11 @@ final class ArrayKind extends Kind {
         primitive = Primitive.of(component);
     }
 
+    /** For an array of references; the others have {@link #writeElements}. */
     @Override
     @Nullable
     Object[] write(Object value, GraphWriter writer) {
-        if (value instanceof Object[] elements) {
-            return elements;
-        }
-        writer.need((long) Array.getLength(value) * primitive.width);
-        writeElements(value, writer.out);
-        return NO_PARTS;
+        return (Object[]) value;
     }
 
     int width() {

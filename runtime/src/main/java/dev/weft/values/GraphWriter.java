@@ -2,6 +2,7 @@ package dev.weft.values;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -454,6 +455,14 @@ final class GraphWriter implements Roster {
     @Nullable
     Object[] writeHead(Object value, Kind kind) {
         lastHead = out.size();
+        if (kind instanceof ArrayKind array && !(value instanceof Object[])) {
+            // Its length is known, so a long head need not move up.
+            long length = (long) Array.getLength(value) * array.width();
+            need(length);
+            array.writeElements(value, out.varint(length));
+            out.u8(0);
+            return Kind.NO_PARTS;
+        }
         int headAt = out.u8(0).size();
         @Nullable Object[] parts = kind.write(value, this);
         setHeadLength(headAt);

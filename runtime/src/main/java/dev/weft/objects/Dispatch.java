@@ -96,7 +96,7 @@ final class Dispatch {
 
     private @Nullable Object result(Identity target, Operation operation, byte[] reply) throws Throwable {
         if (Messages.isThrown(reply)) {
-            throw Traces.stitch(messages.thrown(reply), operation);
+            throw messages.thrownBy(operation, reply);
         }
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target.ref + " has a version of its class without "

@@ -25,6 +25,7 @@ final class Messages {
 
     private final Values values;
     private final Scratch scratch = new Scratch();
+    private final Traces traces = new Traces();
 
     Messages(Values values) {
         this.values = values;
@@ -58,6 +59,7 @@ final class Messages {
     /** If the throwable cannot travel, the action runs, and a refusal that describes it goes instead. */
     byte[] threw(Throwable thrown, Runnable ifRefused) {
         OutOfMemory.inApplication(thrown);
+        traces.trim(thrown);
         String what = "the exception " + thrown.getClass().getName();
         try {
             return reply(THREW, thrown, what);
@@ -91,6 +93,11 @@ final class Messages {
     @Nullable
     Object value(byte[] reply) {
         return reply[0] == NOTHING ? null : values.read(new In(reply, 1, reply.length - 1))[0];
+    }
+
+    /** What the calling thread's operation threw, with the caller's frame in its trace. */
+    Throwable thrownBy(Operation operation, byte[] reply) {
+        return traces.stitch(thrown(reply), operation);
     }
 
     Throwable thrown(byte[] reply) {

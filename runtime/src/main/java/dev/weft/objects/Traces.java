@@ -1,12 +1,21 @@
 package dev.weft.objects;
 
-import java.util.ArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Joins the stack traces of a chain's frames into what one process would have shown. */
+/**
+ * Joins the stack traces of a chain's frames into what one process would have shown.
+ *
+ * <p>The JVM records a stack quickly, in a throwable's {@code backtrace}, and is slow only to name its frames. Cancels
+ * come back along the same few stacks again and again, so each is named once.
+ */
 final class Traces {
     /** Past this many elements, further callers are left out: each hop would copy them all again. */
     private static final int MAX_ELEMENTS = 256;
@@ -14,67 +23,123 @@ final class Traces {
     /** An overflow comes back through up to 2,000 hops, and a few turns show what recurs. */
     private static final int MAX_OVERFLOW_ELEMENTS = 24;
 
+    /** With the next limit, it keeps the named stacks under 10 MB. */
+    private static final int MAX_STACKS = 1_024;
+
+    private static final int MAX_STACK_DEPTH = 256;
+
     private static final List<String> RUNTIME =
             List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.");
 
-    /** Unlike a throwable, it names only the few frames that are kept, which is most of the cost. */
-    private static final StackWalker WALKER =
-            StackWalker.getInstance(Set.of(StackWalker.Option.SHOW_REFLECT_FRAMES), 16);
+    private static final VarHandle BACKTRACE = field("backtrace", Object.class);
+    private static final VarHandle DEPTH = field("depth", int.class);
+    private static final VarHandle ELEMENTS = field("stackTrace", StackTraceElement[].class);
 
-    private Traces() {}
+    /** What {@link #ELEMENTS} holds until somebody asks for a trace, or sets one. */
+    private static final Object UNNAMED = ELEMENTS.get(new Throwable());
+
+    /** A backtrace is nested arrays of numbers and classes. Their layout does not matter here, since equal ones name the same frames. */
+    @SuppressWarnings("ArrayRecordComponent") // compared by content
+    private record Stack(Object[] backtrace) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Stack stack && Arrays.deepEquals(backtrace, stack.backtrace);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.deepHashCode(backtrace);
+        }
+    }
+
+    private final Map<Stack, StackTraceElement[]> named = new ConcurrentHashMap<>();
+
+    private static VarHandle field(String name, Class<?> type) {
+        try {
+            return MethodHandles.privateLookupIn(Throwable.class, MethodHandles.lookup())
+                    .findVarHandle(Throwable.class, name, type);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("this JDK does not let Weft read stack traces; use JDK 25", e);
+        }
+    }
+
+    /** Cuts the trace of a throwable that is about to leave its frame, unless the application has seen or set it. */
+    void trim(Throwable thrown) {
+        synchronized (thrown) { // as its own methods are, since several threads may throw one instance
+            if (ELEMENTS.get(thrown) == UNNAMED && BACKTRACE.get(thrown) != null) {
+                thrown.setStackTrace(recordedFrame(thrown));
+            }
+        }
+    }
 
     /** Adds the calling frame to the trace of a throwable that has just come back from the operation. */
-    static Throwable stitch(Throwable thrown, Operation operation) {
-        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
-            cause.setStackTrace(innermostFrame(cause).toArray(StackTraceElement[]::new));
+    Throwable stitch(Throwable thrown, Operation operation) {
+        if (thrown.getCause() != null) {
+            Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+            for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
+                cause.setStackTrace(innermostFrame(cause.getStackTrace()));
+            }
         }
         for (Throwable suppressed : thrown.getSuppressed()) {
-            suppressed.setStackTrace(innermostFrame(suppressed).toArray(StackTraceElement[]::new));
+            suppressed.setStackTrace(innermostFrame(suppressed.getStackTrace()));
         }
-        List<StackTraceElement> trace = innermostFrame(thrown);
-        int limit = thrown instanceof StackOverflowError ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS;
-        if (trace.size() < limit) {
-            List<StackTraceElement> here =
-                    WALKER.walk(frames -> frames.takeWhile(frame -> !isEntry(frame.getClassName()))
-                            .filter(frame -> !isRuntime(frame.getClassName()))
-                            .limit(MAX_ELEMENTS)
-                            .map(StackWalker.StackFrame::toStackTraceElement)
-                            .toList());
+        StackTraceElement[] trace = innermostFrame(thrown.getStackTrace());
+        boolean overflow = thrown instanceof StackOverflowError;
+        if (trace.length < (overflow ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS)) {
+            StackTraceElement[] here = recordedFrame(new Throwable());
             // A method's prologue made the call, and the method is in the trace already.
-            trace.addAll(
-                    here.subList(operation.isMethod() && !trace.isEmpty() && !here.isEmpty() ? 1 : 0, here.size()));
+            int skipped = operation.isMethod() && trace.length > 0 && here.length > 0 ? 1 : 0;
+            int added = Math.min(here.length, MAX_ELEMENTS) - skipped;
+            trace = Arrays.copyOf(trace, trace.length + added);
+            System.arraycopy(here, skipped, trace, trace.length - added, added);
         }
-        if (thrown instanceof StackOverflowError && trace.size() > limit) {
-            trace = trace.subList(0, limit);
-        }
-        thrown.setStackTrace(trace.toArray(StackTraceElement[]::new));
+        thrown.setStackTrace(overflow ? Arrays.copyOf(trace, Math.min(trace.length, MAX_OVERFLOW_ELEMENTS)) : trace);
         return thrown;
     }
 
+    /** The {@link #innermostFrame} of the stack that the JVM recorded. The array is shared, and must not change. */
+    private StackTraceElement[] recordedFrame(Throwable thrown) {
+        if (!(BACKTRACE.get(thrown) instanceof Object[] backtrace) || (int) DEPTH.get(thrown) > MAX_STACK_DEPTH) {
+            return innermostFrame(thrown.getStackTrace());
+        }
+        Stack stack = new Stack(backtrace);
+        StackTraceElement[] frame = named.get(stack);
+        if (frame == null) {
+            // A subclass may override getStackTrace, so a plain throwable names the stack.
+            Throwable plain = new Throwable();
+            BACKTRACE.set(plain, backtrace);
+            DEPTH.set(plain, (int) DEPTH.get(thrown));
+            frame = innermostFrame(plain.getStackTrace());
+            if (named.size() >= MAX_STACKS) {
+                named.clear();
+            }
+            named.put(stack, frame);
+        }
+        return frame;
+    }
+
     /** The application's elements, down to where the runtime entered a shared object. */
-    private static List<StackTraceElement> innermostFrame(Throwable thrown) {
-        List<StackTraceElement> kept = new ArrayList<>();
-        for (StackTraceElement element : thrown.getStackTrace()) {
+    private static StackTraceElement[] innermostFrame(StackTraceElement[] trace) {
+        StackTraceElement[] kept = new StackTraceElement[trace.length];
+        int count = 0;
+        for (StackTraceElement element : trace) {
             String type = element.getClassName();
-            if (isEntry(type)) {
+            if (type.equals(Bodies.class.getName())) {
                 break;
             }
             if (!isRuntime(type)) {
-                kept.add(element);
+                kept[count++] = element;
             }
         }
-        return kept;
-    }
-
-    private static boolean isEntry(String type) {
-        return type.equals(Bodies.class.getName());
+        return count == kept.length ? kept : Arrays.copyOf(kept, count);
     }
 
     private static boolean isRuntime(String type) {
-        for (String prefix : RUNTIME) {
-            if (type.startsWith(prefix)) {
-                return true;
+        if (type.startsWith("dev.weft.")) {
+            for (String prefix : RUNTIME) {
+                if (type.startsWith(prefix)) {
+                    return true;
+                }
             }
         }
         return false;

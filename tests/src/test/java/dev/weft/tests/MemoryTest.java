@@ -1,0 +1,92 @@
+package dev.weft.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Large values, and more memory than there is. */
+@OnCluster(nodes = 3, jvmOptions = "-Xmx256m")
+class MemoryTest {
+    private static final int HUGE = 1 << 30;
+
+    @Shared
+    static class Greedy {
+        final long[] table = new long[HUGE];
+
+        int size() {
+            return table.length;
+        }
+    }
+
+    @Test
+    void askingForMoreThanTheHeapFailsOnlyThatCall() throws Exception {
+        String evictions = Faults.evictions();
+        List<Box> boxes = Box.apart(2);
+        Box box = boxes.getLast();
+        box.add(1);
+        List<Box.Code<Object>> requests = List.of(
+                () -> new long[HUGE],
+                () -> new byte[Integer.MAX_VALUE],
+                () -> new ArrayList<>(HUGE),
+                () -> "x".repeat(HUGE),
+                () -> ByteBuffer.allocate(HUGE),
+                () -> Weft.get(Greedy.class, "one").size());
+        for (Box.Code<Object> request : requests) {
+            assertThatThrownBy(() -> boxes.getFirst().call(() -> box.locked(request)))
+                    .isInstanceOf(OutOfMemoryError.class);
+        }
+        assertThat(box.locked(() -> {
+                    try {
+                        return new long[HUGE].length;
+                    } catch (OutOfMemoryError e) {
+                        return -1;
+                    }
+                }))
+                .isEqualTo(-1);
+        assertThat(box.add(1)).isEqualTo(2);
+        assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    @Test
+    void aNodeWhoseHeapIsFullEndsAndItsObjectsFailOver() {
+        Box box = Box.fresh();
+        box.add(1);
+        assertThatThrownBy(() -> box.locked(() -> {
+                    List<byte[]> hoard = new ArrayList<>();
+                    while (hoard.add(new byte[64 << 10])) {}
+                    return hoard.size();
+                }))
+                .isInstanceOf(ThreadFailedError.class);
+        assertThat(box.add(1)).isEqualTo(2);
+    }
+
+    @Test
+    void largeValuesThatTravelTogetherArriveWhole() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        List<Box> outAndBack = List.of(boxes.getFirst(), boxes.getLast(), boxes.getFirst());
+        List<LogicalThread<Boolean>> threads = IntStream.range(0, 6)
+                .mapToObj(seed -> Weft.start(() -> {
+                    byte[] value = new byte[(250 << 10) + seed * 300_001];
+                    new Random(seed).nextBytes(value);
+                    return Arrays.equals(Box.through(outAndBack, () -> value), value);
+                }))
+                .toList();
+        for (LogicalThread<Boolean> thread : threads) {
+            assertThat(thread.join()).isTrue();
+        }
+    }
+}

@@ -48,6 +48,8 @@ sealed interface Message extends Writable {
             case 42 -> new Redirect(in.varint(), in.varint());
             case 43 -> new ToHead(ThreadId.read(in), in.varint(), in.varint());
             case 44 -> new HeadStatus(in.varint(), Thread.State.values()[in.u8()], in.bool());
+            case 60 -> new Piece(ThreadId.read(in), in.bool(), in.bytes());
+            case 61 -> new PieceTaken();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
         };
     }
@@ -118,6 +120,23 @@ sealed interface Message extends Writable {
             thread.write(out.u8(1));
             baggage.write(out);
             reply.write(out);
+        }
+    }
+
+    /** Part of a large value that goes ahead of its thread; see {@link Pieces}. An empty one withdraws the value. */
+    record Piece(ThreadId thread, boolean first, byte[] bytes) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(60));
+            out.bool(first).bytes(bytes);
+        }
+    }
+
+    /** The receiver has a piece, so the next may leave. */
+    record PieceTaken() implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(61);
         }
     }
 

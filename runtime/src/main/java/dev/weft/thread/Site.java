@@ -50,6 +50,7 @@ final class Site implements Messenger {
     final Monitors monitors = new Monitors(this);
     final Saves saves;
     final Interrupts interrupts;
+    final Pieces pieces;
     final Fence fence = new Fence(this);
     final Rollbacks rollbacks = new Rollbacks(this);
     final Origin origin;
@@ -87,6 +88,7 @@ final class Site implements Messenger {
         this.origin = new Origin(this);
         this.meters = new Meters(this);
         this.interrupts = new Interrupts(self, view(), loop, this, strands, meters::interrupted);
+        this.pieces = new Pieces(loop, this, strands, member -> expelled != null || isGone(member));
         this.cells = new Cells(this);
         this.loans = new Loans(this);
         this.ledger = new Ledger(this);
@@ -184,6 +186,8 @@ final class Site implements Messenger {
         switch (message) {
             case Call call -> calls.called(from, call);
             case Return returned -> calls.returned(from, returned);
+            case Message.Piece piece -> pieces.receive(from, piece);
+            case Message.PieceTaken _ -> pieces.taken(from);
             case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);
             case Message.Ping _ -> heartbeats.asked(from);
             case Message.Unserved unserved -> deadlines.told(unserved);

@@ -13,6 +13,7 @@ public enum Metric {
     LEASED("leased", "1 while the member's lease runs, and it may run application code."),
     HEAP_USED("heap_used_bytes", "The JVM's heap in use, garbage included."),
     HEAP_LIMIT("heap_limit_bytes", "The most that the heap may grow to."),
+    OFF_HEAP("off_heap_bytes", "What a node has taken outside the heap, for its copies of small states."),
     UNRELEASED_SAVES(
             "unreleased_saves_total", "Times that a call without the monitor saved a holder's unreleased writes.");
 

@@ -158,6 +158,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public long offHeapBytes() {
+        return site.store.offHeapBytes();
+    }
+
+    @Override
     public void listen(Listener listener) {
         site.listen(listener);
     }

@@ -51,6 +51,11 @@ public interface Shards {
 
     boolean isEmpty(int shard);
 
+    /** What all the copies here, served or not, take outside the heap. */
+    default long offHeapBytes() {
+        return 0;
+    }
+
     void listen(Listener listener);
 
     /** Never called from inside one of the methods above. */

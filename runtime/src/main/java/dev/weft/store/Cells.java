@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -41,9 +42,9 @@ final class Cells {
     /** An entry that is too large for a cell. */
     record Large(Slice key, Rope value) {}
 
-    /** Hears that the entry with that key has a new address. */
+    /** Hears that the entry with that hash has a new address. */
     interface Mover {
-        void moved(Slice key, int from, int to);
+        void moved(int hash, int from, int to);
     }
 
     private final Pages pages;
@@ -51,6 +52,7 @@ final class Cells {
     private final @Nullable Slab[] slabs = new Slab[LARGE];
     private final List<Large> large = new ArrayList<>();
     private final Out moving = new Out(0);
+    private final In reader = new In(Bytes.NONE);
 
     Cells(Pages pages, Mover mover) {
         this.pages = pages;
@@ -104,7 +106,7 @@ final class Cells {
             Large last = large.removeLast();
             if (index < large.size()) {
                 large.set(index, last);
-                mover.moved(last.key, address(LARGE, large.size()), address);
+                mover.moved(Table.hash(last.key.array(), 0, last.key.length()), address(LARGE, large.size()), address);
             }
             return;
         }
@@ -114,7 +116,7 @@ final class Cells {
             moving.truncate(0);
             slab.read(last, moving);
             slab.write(index, moving);
-            mover.moved(Slice.read(new In(moving.array())), address - index + last, address);
+            mover.moved(Table.hash(reader.reset(moving.array(), 0, moving.size())), address - index + last, address);
         }
         slab.pop();
     }

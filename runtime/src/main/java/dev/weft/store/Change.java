@@ -16,7 +16,6 @@ public final class Change {
     private static final int DELETE = 0;
     private static final int PUT = 1;
     private static final int PATCH = 2;
-    private static final int CHECKED_BYTES = 4096;
     private static final int MAX_KEPT_BYTES = 1 << 20;
 
     /** Longer steps would take long to find, and a whole value is passed on without a copy. */
@@ -25,6 +24,7 @@ public final class Change {
     /** Copying more than this, only to compare it, would hold the loop for too long. */
     private static final int MAX_FLATTENED_BYTES = 4 * Bytes.HUGE;
 
+    private final Delta delta = new Delta();
     private Out head = new Out();
     private byte[] rest = Bytes.NONE;
 
@@ -52,7 +52,7 @@ public final class Change {
     void write(Table table, Ref ref, byte @Nullable [] value) {
         clear();
         head.bytes(ref.bytes());
-        Table.Cursor old = table.seek(ref);
+        Cursor old = table.cursor.seek(ref);
         if (value == null) {
             head.u8(DELETE);
             old.remove();
@@ -68,73 +68,54 @@ public final class Change {
                 head.raw(value, 0, value.length);
             }
         }
-        old.put(Slice.of(ref.bytes()), Slice.of(value), true);
+        old.put(value, 0, value.length, true);
     }
 
     /** False if the whole value would be cheaper. */
-    private boolean writePatch(Table.Cursor old, byte[] value) {
+    private boolean writePatch(Cursor old, byte[] value) {
         Rope large = old.large();
         if (large != null && large.length() > MAX_FLATTENED_BYTES && !large.isFlat()) {
             return false;
         }
         int limit = head.size() + Math.min(value.length, MAX_STEPS_BYTES);
-        head.u8(PATCH).i32(check(old)).varint(value.length);
-        return Delta.write(old.value(), value, head, limit);
+        head.u8(PATCH).i32(old.check()).varint(value.length);
+        return old.diff(delta, value, head, limit);
     }
 
     /** Applies a {@link Patch} to the value in the table, and becomes that change. */
     void patch(Table table, Ref ref, byte[] patch) {
         clear();
-        Table.Cursor old = table.seek(ref);
+        Cursor old = table.cursor.seek(ref);
         if (!old.found()) {
             throw new IllegalArgumentException(ref + " has no value to patch");
         }
-        head.bytes(ref.bytes()).u8(PATCH).i32(check(old)).raw(patch, 0, patch.length);
-        applyPatch(old, Slice.of(ref.bytes()), new In(patch));
-    }
-
-    /** The unsigned hash of a non-empty change's key. */
-    static long hash(Slice change) {
-        return Integer.toUnsignedLong(Table.hash(Slice.read(change.in())));
+        head.bytes(ref.bytes()).u8(PATCH).i32(old.check()).raw(patch, 0, patch.length);
+        old.patch(new In(patch));
     }
 
     /** Changes nothing if it throws. With {@code keep}, a large value is not copied out of the change. */
-    static void apply(Table table, Slice change, boolean keep) {
-        if (change.length() == 0) {
+    static void apply(Table table, byte[] change, int offset, int length, boolean keep) {
+        if (length == 0) {
             return;
         }
-        In in = change.in();
-        Slice key = Slice.read(in);
-        Table.Cursor old = table.seek(Table.hash(key), key);
+        In in = table.cursor.change.reset(change, offset, length);
+        Cursor old = table.cursor.seek(in);
         switch (in.u8()) {
             case DELETE -> old.remove();
-            case PUT -> old.put(key, Slice.next(in, in.remaining()), keep);
+            case PUT -> old.put(change, in.position(), in.remaining(), keep);
             case PATCH -> {
-                if (!old.found() || in.i32() != check(old)) {
-                    throw new IllegalArgumentException("a change to " + new Ref(key.toBytes())
-                            + " was made against another value than this copy has");
+                if (!old.found() || in.i32() != old.check()) {
+                    throw drifted(old);
                 }
-                applyPatch(old, key, in);
+                old.patch(in);
             }
             default -> throw new IllegalArgumentException("malformed change: its kind is unknown");
         }
+        in.reset(Bytes.NONE, 0, 0);
     }
 
-    private static void applyPatch(Table.Cursor old, Slice key, In in) {
-        int length = in.count();
-        Rope large = old.large();
-        if (large == null && old.isSmall(length)) {
-            Delta.apply(in, old.value(), length, old.draft(key, length));
-            old.putDraft(length);
-        } else {
-            old.put(key, (large == null ? Rope.copying(old.value()) : large).patched(in, length));
-        }
-    }
-
-    /** Catches copies that have drifted apart, at a cost that does not grow with the value. */
-    private static int check(Table.Cursor old) {
-        Rope large = old.large();
-        Slice start = large == null ? old.value() : Slice.of(large.head(Math.min(large.length(), CHECKED_BYTES)));
-        return Bytes.checksum(start.array(), start.offset(), start.length()) + old.length();
+    private static IllegalArgumentException drifted(Cursor old) {
+        return new IllegalArgumentException(
+                "a change to " + new Ref(old.key().toBytes()) + " was made against another value than this copy has");
     }
 }

@@ -27,8 +27,8 @@ final class CopyState {
         this.base = image.base;
     }
 
-    void apply(long changeStamp, Slice change, boolean keep) {
-        Change.apply(table, change, keep);
+    void apply(long changeStamp, byte[] change, int offset, int length, boolean keep) {
+        Change.apply(table, change, offset, length, keep);
         stamp = changeStamp;
     }
 

@@ -21,10 +21,10 @@ final class Delta {
     private static final int MIN_INDEXED_BYTES = 512;
     private static final int MAX_SAMPLES = 4096;
 
-    private final byte[] old;
-    private final int oldStart;
-    private final int oldLength;
-    private final byte[] value;
+    private byte[] old = Bytes.NONE;
+    private int oldStart;
+    private int oldLength;
+    private byte[] value = Bytes.NONE;
     private @Nullable Long2IntOpenHashMap samples;
 
     /** The longest run found at the present place, and its old offset minus its new one. */
@@ -32,16 +32,18 @@ final class Delta {
 
     private int shift;
 
-    private Delta(Slice old, byte[] value) {
-        this.old = old.array();
-        this.oldStart = old.offset();
-        this.oldLength = old.length();
-        this.value = value;
-    }
-
-    /** False if it gave up, because the buffer would grow past the limit. */
-    static boolean write(Slice old, byte[] value, Out out, int limit) {
-        return new Delta(old, value).write(out, limit);
+    /** Appends the steps from that range to the new value. False if it gave up, as the buffer would pass the limit. */
+    boolean write(byte[] from, int offset, int length, byte[] to, Out out, int limit) {
+        old = from;
+        oldStart = offset;
+        oldLength = length;
+        value = to;
+        shift = 0;
+        boolean whole = write(out, limit);
+        old = Bytes.NONE;
+        value = Bytes.NONE;
+        samples = null;
+        return whole;
     }
 
     private boolean write(Out out, int limit) {
@@ -146,23 +148,6 @@ final class Delta {
         }
         if (left != 0) {
             throw new IllegalArgumentException("malformed change: it makes " + left + " bytes too few");
-        }
-    }
-
-    /** Appends the new value to the buffer. */
-    static void apply(In steps, Slice old, int newLength, Out value) {
-        follow(steps, old.length(), newLength, new Appender(old, value));
-    }
-
-    private record Appender(Slice old, Out value) implements Follower {
-        @Override
-        public void literal(byte[] bytes, int offset, int length) {
-            value.raw(bytes, offset, length);
-        }
-
-        @Override
-        public void run(int from, int length) {
-            value.raw(old.array(), old.offset() + from, length);
         }
     }
 }

@@ -23,23 +23,23 @@ final class FrameBuffer {
     }
 
     void add(RecordType type, int shard, long stamp, Slice body) {
-        add(type, shard, stamp, body, Bytes.NONE);
+        add(type, shard, stamp, body.array(), body.offset(), body.length(), Bytes.NONE);
     }
 
-    /** The record's body is the two parts together. */
-    void add(RecordType type, int shard, long stamp, Slice head, byte[] rest) {
-        type.writeHead(latest, shard, stamp, head.length() + rest.length);
-        add(head);
+    /** The record's body is that range, and then the rest. */
+    void add(RecordType type, int shard, long stamp, byte[] head, int offset, int length, byte[] rest) {
+        type.writeHead(latest, shard, stamp, length + rest.length);
+        add(head, offset, length);
         if (rest.length > 0) {
-            add(Slice.of(rest));
+            add(rest, 0, rest.length);
         }
     }
 
     /** A buffer that has grown large is left as it is, since each doubling would copy it under the loop lock. */
-    private void add(Slice part) {
-        if (part.length() > Bytes.HUGE) {
+    private void add(byte[] part, int offset, int length) {
+        if (length > Bytes.HUGE) {
             setAside(Slice.of(latest));
-            setAside(part);
+            setAside(new Slice(part, offset, length));
             latest = new Out(FIRST_BYTES);
             return;
         }
@@ -47,7 +47,7 @@ final class FrameBuffer {
             setAside(Slice.of(latest));
             latest = new Out(2 * MAX_KEPT_BYTES);
         }
-        latest.raw(part.array(), part.offset(), part.length());
+        latest.raw(part, offset, length);
     }
 
     private void setAside(Slice part) {

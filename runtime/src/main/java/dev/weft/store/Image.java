@@ -73,16 +73,16 @@ final class Image {
             load(Slice.of(partial), to, depth, true);
             partial = Bytes.NONE;
             partialBytes = 0;
-            waiting.forEach(change -> Change.apply(table, Slice.of(change), true));
+            waiting.forEach(change -> Change.apply(table, change, 0, change.length, true));
             waiting.clear();
         }
     }
 
     void apply(long changeStamp, Slice change, boolean keep) {
         if (started && change.length() > 0) {
-            long hash = Change.hash(change);
+            long hash = Integer.toUnsignedLong(Table.hash(change.in()));
             if (hash < filled) {
-                Change.apply(table, change, keep);
+                Change.apply(table, change.array(), change.offset(), change.length(), keep);
             } else if (hash < partialTo) {
                 waiting.add(change.toBytes());
             }
@@ -94,9 +94,9 @@ final class Image {
         // Taking the source's shape first saves moving each entry through a series of splits.
         table.splitTo((int) filled, depth);
         for (In in = section.in(); in.remaining() > 0; ) {
-            Slice key = Slice.read(in);
-            Slice value = Slice.read(in);
-            table.seek(Table.hash(key), key).put(key, value, keep && value.length() > section.length() / 2);
+            Cursor cursor = table.cursor.seek(in);
+            int length = in.count();
+            cursor.put(in.array(), in.skip(length), length, keep && length > section.length() / 2);
         }
         filled = to;
     }

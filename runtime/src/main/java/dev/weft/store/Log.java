@@ -123,14 +123,14 @@ final class Log {
 
     /** Returns the record's position. */
     long append(RecordType type, int shard, long stamp, Slice body) {
-        return append(type, shard, stamp, body, Bytes.NONE);
+        return append(type, shard, stamp, body.array(), body.offset(), body.length(), Bytes.NONE);
     }
 
-    /** The record's body is the two parts together. */
-    long append(RecordType type, int shard, long stamp, Slice head, byte[] rest) {
+    /** The record's body is that range, and then the rest. */
+    long append(RecordType type, int shard, long stamp, byte[] head, int offset, int length, byte[] rest) {
         long position = appended;
         int before = gathering.size();
-        gathering.add(type, shard, stamp, head, rest);
+        gathering.add(type, shard, stamp, head, offset, length, rest);
         appended += gathering.size() - before;
         windowRecords++;
         if (gathering.size() >= ampleBytes) {

@@ -3,6 +3,7 @@ package dev.weft.store;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class LogStore implements Store, Closeable {
     private final Int2ObjectOpenHashMap<LoggedCopy> copies = new Int2ObjectOpenHashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
     private final Lookahead lookahead = new Lookahead();
+    private final In expected = new In(Bytes.NONE);
     private Closeable resources = () -> {};
 
     private LogStore(Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
@@ -251,7 +253,7 @@ public final class LogStore implements Store, Closeable {
         @Override
         public byte @Nullable [] read(Ref ref) {
             lookahead.fetch();
-            Table.Cursor cursor = state.table.seek(ref);
+            Cursor cursor = state.table.cursor.seek(ref);
             return cursor.found() ? cursor.copyOfValue() : null;
         }
 
@@ -287,13 +289,21 @@ public final class LogStore implements Store, Closeable {
 
         private void wrote(long stamp, Change change) {
             state.stamp = stamp;
-            log.append(RecordType.CHANGE, shard, stamp, Slice.of(change.head()), change.rest());
+            log.append(
+                    RecordType.CHANGE,
+                    shard,
+                    stamp,
+                    change.head().array(),
+                    0,
+                    change.head().size(),
+                    change.rest());
         }
 
         @Override
         public void expect(byte[] change, int offset, int length) {
             if (length > 0) {
-                lookahead.add(state.table, (int) Change.hash(new Slice(change, offset, length)));
+                lookahead.add(state.table, Table.hash(expected.reset(change, offset, length)));
+                expected.reset(Bytes.NONE, 0, 0);
             }
         }
 
@@ -305,9 +315,8 @@ public final class LogStore implements Store, Closeable {
         @Override
         public void apply(long stamp, byte[] change, int offset, int length) {
             checkPresent();
-            Slice body = new Slice(change, offset, length);
-            state.apply(stamp, body, length > Bytes.HUGE);
-            log.append(RecordType.CHANGE, shard, stamp, body);
+            state.apply(stamp, change, offset, length, length > Bytes.HUGE);
+            log.append(RecordType.CHANGE, shard, stamp, change, offset, length, Bytes.NONE);
         }
 
         @Override

@@ -10,15 +10,13 @@ public final class Patch {
     /** What {@link #apply} needs to turn {@code from} into {@code to}. */
     public static byte[] between(byte[] from, byte[] to) {
         Out out = new Out().varint(to.length);
-        Delta.write(Slice.of(from), to, out, Integer.MAX_VALUE);
+        new Delta().write(from, 0, from.length, to, out, Integer.MAX_VALUE);
         return out.toBytes();
     }
 
     public static byte[] apply(byte[] from, byte[] patch) {
         In in = new In(patch);
         int length = in.count();
-        Out to = new Out(length);
-        Delta.apply(in, Slice.of(from), length, to);
-        return to.array();
+        return Rope.keeping(Slice.of(from)).patched(in, length).head(length);
     }
 }

@@ -110,7 +110,7 @@ final class Replay {
             }
             case CHANGE -> {
                 if (copy != null) {
-                    copy.apply(stamp, body, false);
+                    copy.apply(stamp, body.array(), body.offset(), body.length(), false);
                 } else if (snapshots.containsKey(shard)) {
                     snapshots.get(shard).apply(stamp, body, false);
                 } else {

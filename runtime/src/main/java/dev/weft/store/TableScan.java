@@ -1,5 +1,6 @@
 package dev.weft.store;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ final class TableScan implements Store.Scan {
     private final ArrayDeque<Slice> parts = new ArrayDeque<>();
 
     private final Out buffer = new Out();
+    private final In cell = new In(Bytes.NONE);
 
     @SuppressWarnings("unused") // keeps the compiler from dropping the reads
     private int sink;
@@ -118,7 +120,7 @@ final class TableScan implements Store.Scan {
         }
         int start = section.size();
         table.cells.read(address, section);
-        In cell = new In(section.array(), start, section.size() - start);
+        cell.reset(section.array(), start, section.size() - start);
         cell.skip(cell.count());
         cell.skip(cell.count());
         section.truncate(cell.position());

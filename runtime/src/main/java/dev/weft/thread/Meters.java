@@ -121,6 +121,7 @@ final class Meters {
             case LEASED -> site.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();
+            case OFF_HEAP -> site.hasShards() ? site.shards().offHeapBytes() : 0;
         };
     }
 }

@@ -108,16 +108,37 @@ class TableTest {
     void aLargeValueTakesAnyEditsAtTheCostOfTheEdits() {
         byte[] value = bytes(random, 1 << 20);
         Table table = new Table(new Pages());
-        Change.apply(table, Slice.of(put(copy, ref(0), value)), false);
+        new Change().write(table, ref(0), value);
+        put(copy, ref(0), value);
         for (int i = 0; value.length > 0; i++) {
             int at = random.nextInt(value.length);
             int removed = i > 300 ? value.length - at : random.nextInt(Math.min(value.length - at, 1 << (i % 15)) + 1);
             value = splice(value, at, removed, bytes(random, i > 300 ? 0 : random.nextInt(1 << (i % 15))));
             byte[] change = put(copy, ref(0), value);
-            long allocated = Allocation.of(() -> Change.apply(table, Slice.of(change), false));
+            long allocated = Allocation.of(() -> Change.apply(table, change, 0, change.length, false));
             assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
-            assertThat(Arrays.equals(table.seek(ref(0)).copyOfValue(), value)).isTrue();
+            assertThat(Arrays.equals(table.cursor.seek(ref(0)).copyOfValue(), value))
+                    .isTrue();
         }
+    }
+
+    @Test
+    void changingASmallValueAllocatesNextToNothing() {
+        Table primary = new Table(new Pages());
+        Table other = new Table(new Pages());
+        Change change = new Change();
+        Ref ref = ref(0);
+        byte[] value = bytes(random, 200);
+        long allocated = Allocation.of(() -> {
+            for (int i = 0; i < 100_000; i++) {
+                value[i % value.length]++;
+                change.write(primary, ref, value);
+                Change.apply(other, change.head().array(), 0, change.length(), false);
+            }
+        });
+        // Each side makes a checksum's state, unless the compiler spares it that.
+        assertThat(allocated / 100_000).isLessThan(50);
+        assertThat(other.cursor.seek(ref).copyOfValue()).isEqualTo(value);
     }
 
     @Test

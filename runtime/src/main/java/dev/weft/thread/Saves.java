@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.StateEdit;
+import dev.weft.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -215,12 +216,18 @@ final class Saves {
         private final Strand strand;
         private final Cell cell;
         private final byte @Nullable [] state;
+
+        /** A huge state's stored form if it has no versions. It is a copy, so it is made before the lock is taken. */
+        private final byte @Nullable [] stored;
+
         private long deadline;
 
         Write(Strand strand, Cell cell, byte @Nullable [] state) {
             this.strand = strand;
             this.cell = cell;
             this.state = state;
+            boolean isHuge = state != null && state.length > Bytes.HUGE && cell.edit == null;
+            this.stored = state != null && isHuge ? History.of(state).encode() : null;
         }
 
         @Override
@@ -275,8 +282,12 @@ final class Saves {
             } else if (patch != null) {
                 site.causality.saw(cell, site.patch(cell.shard, cell.ref, patch));
             } else {
-                site.causality.saw(cell, site.write(cell.shard, cell.ref, history == null ? null : history.encode()));
+                site.causality.saw(cell, site.write(cell.shard, cell.ref, history == null ? null : encode(history)));
             }
+        }
+
+        private byte[] encode(History history) {
+            return stored != null && history.versions().isEmpty() ? stored : history.encode();
         }
     }
 

@@ -58,7 +58,7 @@ final class Calls {
     }
 
     private Reply callOut(Strand strand, Route route, byte[] payload) {
-        Strand.Outcall call = depart(strand, route, payload);
+        Strand.Outcall call = depart(strand, route, site.pieces.sendAhead(strand, route.owner, route.op, payload));
         if (call == null) {
             return Reply.of(Reply.Kind.MOVED, 0);
         }
@@ -71,7 +71,7 @@ final class Calls {
         } finally {
             endCall(strand, route, call);
         }
-        return Objects.requireNonNull(call.reply);
+        return site.pieces.whole(strand, route.op, Objects.requireNonNull(call.reply));
     }
 
     /** Null if the owner has gone meanwhile. */
@@ -124,6 +124,7 @@ final class Calls {
     }
 
     void returned(long from, Return message) {
+        site.pieces.headArrived(message.thread());
         Strand strand = site.strands.get(message.thread());
         if (strand == null || strand.death != null || strand.outcall == null || strand.outcall.target != from) {
             return;
@@ -139,6 +140,7 @@ final class Calls {
     }
 
     void called(long from, Call call) {
+        site.pieces.headArrived(call.thread());
         Strand strand = site.strands.get(call.thread());
         if (strand != null && strand.death != null) {
             return;
@@ -192,16 +194,17 @@ final class Calls {
         strand.depth = call.depth();
         Reply reply;
         try {
+            byte[] payload = site.pieces.whole(strand, call.op(), call.payload());
             Route route = takeUp(strand, call);
             reply = route.isHere()
-                    ? site.operations.run(strand, call.op(), route, call.payload())
+                    ? site.operations.run(strand, call.op(), route, payload)
                     : Reply.of(Reply.Kind.MOVED, route.owner);
         } catch (RuntimeException | Error e) {
             reply = refusal(strand, e);
         } finally {
             strand.depth = depth;
         }
-        return answer(strand, caller, reply);
+        return answer(strand, caller, site.pieces.sendAhead(strand, caller, call.op(), reply));
     }
 
     private Route takeUp(Strand strand, Call call) {

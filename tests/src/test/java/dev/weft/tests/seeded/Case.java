@@ -1,0 +1,357 @@
+package dev.weft.tests.seeded;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.seeded.Change.Route;
+import dev.weft.tests.seeded.Change.Verb;
+import dev.weft.tests.seeded.Depot.Order;
+import dev.weft.tests.seeded.Depot.Then;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+
+/** One seed's depot. Some holds come and go, with other calls beside them, and the last meets a node's crash. */
+final class Case {
+    /** How the last hold ends. */
+    enum Ending {
+        RELEASES,
+        IS_REFUSED,
+        /** Its thread has come through the node that crashes. */
+        DIES,
+        LOSES_ITS_NODE
+    }
+
+    private static final List<Route> OWN_ROUTES = Stream.of(Route.values())
+            .filter(route -> route.compareTo(Route.STATIC) <= 0)
+            .toList();
+
+    final int seed;
+    final Ending ending;
+
+    /** What has happened, for a report. */
+    final List<String> story = new ArrayList<>();
+
+    int acknowledged;
+    int refusedEscapes;
+
+    private final SplittableRandom random;
+    private final String key;
+    private final Depot depot;
+    private final Box neighbour;
+    private final Box doomed;
+    private final boolean sharesOne;
+    private final Rule rule;
+    private int tokens;
+    private LogicalThread<?> holder;
+
+    /** What the task that a holder has left behind will do. */
+    private Change lateChange;
+
+    private List<Call> lastCalls = List.of();
+
+    private record Call(Change change, LogicalThread<Boolean> thread) {}
+
+    /** The tags are those of the node that crashes first, and of another. */
+    Case(int seed, String doomedTag, String otherTag) {
+        this.seed = seed;
+        random = new SplittableRandom(seed);
+        ending = pick(List.of(Ending.values()));
+        String tag = ending == Ending.LOSES_ITS_NODE ? doomedTag : otherTag;
+        key = tag + "depot " + seed;
+        depot = Weft.get(Depot.class, key);
+        neighbour = Weft.get(Box.class, key);
+        doomed = Weft.get(Box.class, doomedTag + "relay " + seed);
+        sharesOne = random.nextInt(5) == 0;
+        rule = new Rule(sharesOne);
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private void require(boolean right, String fault) {
+        if (!right) {
+            throw new AssertionError(fault);
+        }
+    }
+
+    // Before the crash
+
+    void play() throws Exception {
+        List<Kind> kinds = Stream.generate(() -> pick(List.of(Kind.values())))
+                .limit(Change.CONTAINERS)
+                .toList();
+        story.add(kinds + (sharesOne ? ", the first in two fields" : "") + "; the last holder " + ending);
+        depot.setUp(kinds, sharesOne);
+        callBeside(add(Route.DIRECT));
+        for (int holds = random.nextInt(3); holds > 0; holds--) {
+            hold(false);
+            end(random.nextBoolean());
+        }
+        hold(ending == Ending.DIES);
+        if (ending == Ending.RELEASES || ending == Ending.IS_REFUSED) {
+            end(ending == Ending.RELEASES);
+        }
+    }
+
+    private void hold(boolean throughTheDoomed) throws Exception {
+        Depot target = depot;
+        Box another = neighbour;
+        Box.Code<Void> hold = () -> {
+            target.hold(another);
+            return null;
+        };
+        story.add("a holder enters");
+        holder = Weft.start(() -> throughTheDoomed ? doomed.call(hold) : hold.run());
+        tell(List.of(), Then.STAY);
+        for (int steps = 2 + random.nextInt(6); steps > 0 && tokens < Kind.TOKENS - 12; steps--) {
+            switch (random.nextInt(12)) {
+                case 0, 1, 2 -> holderChanges(List.of(draw(OWN_ROUTES, false)));
+                case 3 -> holderChanges(move());
+                case 4, 5, 6 -> callBeside(draw(List.of(Route.values()), true));
+                case 7, 8 -> read();
+                case 9 -> race(Then.STAY);
+                case 10 -> leaveATask();
+                default -> {
+                    tell(List.of(), Then.WAIT);
+                    rule.saved();
+                }
+            }
+        }
+    }
+
+    private boolean tell(List<Change> changes, Then then) throws Exception {
+        story.add("holder: " + changes + ", then " + then);
+        return depot.tell(new Order(changes, then));
+    }
+
+    private Change add(Route route) {
+        return new Change(route, Verb.ADD, random.nextInt(Change.CONTAINERS), tokens++, true);
+    }
+
+    private Change remove(Route route) {
+        int field = random.nextInt(Change.CONTAINERS);
+        int held = rule.live(field);
+        int token = held != 0 && random.nextInt(4) > 0 ? Integer.numberOfTrailingZeros(held) : Kind.TOKENS - 1;
+        return new Change(route, Verb.REMOVE, field, token, (held >> token & 1) != 0);
+    }
+
+    private List<Change> move() {
+        return List.of(remove(Route.DIRECT), add(Route.DIRECT));
+    }
+
+    private Change draw(List<Route> routes, boolean mayReplace) {
+        Route route = random.nextInt(3) == 0 ? Route.DIRECT : pick(routes);
+        Change change = switch (random.nextInt(10)) {
+            case 0 -> new Change(Route.DIRECT, Verb.ASSIGN, Change.NOTE, 1 + random.nextInt(2), true);
+            case 1 -> new Change(Route.DIRECT, Verb.INCREMENT, Change.COUNT, 0, true);
+            case 2, 3, 4 -> remove(route);
+            case 5 ->
+                mayReplace && !sharesOne && lateChange == null
+                        ? new Change(Route.DIRECT, Verb.ASSIGN, 0, random.nextInt(Kind.values().length), true)
+                        : add(route);
+            default -> add(route);
+        };
+        // Otherwise the static keeps what it has, which an undoing may have replaced.
+        if (change.route().isEscape() && random.nextInt(3) > 0) {
+            publish(change.field());
+        }
+        return change;
+    }
+
+    private void publish(int field) {
+        story.add("the static gets " + field);
+        depot.publish(field);
+    }
+
+    private void holderChanges(List<Change> changes) throws Exception {
+        changes.forEach(rule::reached);
+        if (tell(changes, random.nextInt(4) == 0 ? Then.CALL_ANOTHER : Then.STAY)) {
+            rule.race(changes, List.of(), false);
+        } else {
+            refused();
+        }
+    }
+
+    private void refused() {
+        story.add("  not made");
+        refusedEscapes++;
+    }
+
+    private boolean call(Change change) throws Exception {
+        String name = key;
+        return change.route().compareTo(Route.STRANGER) >= 0
+                ? neighbour.call(() -> Depot.changeAsAStranger(name, change))
+                : depot.change(change);
+    }
+
+    private void callBeside(Change change) throws Exception {
+        story.add("call: " + change);
+        if (!call(change)) {
+            refused();
+            return;
+        }
+        acknowledged++;
+        rule.race(List.of(), List.of(change), false);
+        if (change.verb() == Verb.ASSIGN && change.field() == 0) {
+            publish(0);
+        }
+    }
+
+    private void read() {
+        int field = random.nextInt(Change.COUNT + 1);
+        story.add("read " + field);
+        int value = depot.read(field, random.nextInt(3));
+        require(value == rule.live(field), "read " + value + " where one process has " + rule.live(field));
+    }
+
+    private void leaveATask() throws Exception {
+        if (lateChange == null) {
+            lateChange = add(Route.EXECUTOR);
+            rule.reached(lateChange);
+            tell(List.of(lateChange), Then.LEAVE_A_TASK);
+        }
+    }
+
+    private List<Call> startCalls(int mostDelayMillis) {
+        List<Call> calls = new ArrayList<>();
+        for (int i = 1 + random.nextInt(2); i > 0; i--) {
+            Change change = add(pick(OWN_ROUTES.subList(0, random.nextBoolean() ? 1 : Route.STATIC.ordinal())));
+            int delay = random.nextInt(mostDelayMillis + 1);
+            story.add("racing call: " + change);
+            calls.add(new Call(change, Weft.start(() -> {
+                Thread.sleep(delay);
+                return call(change);
+            })));
+        }
+        return calls;
+    }
+
+    /** Other calls run while the holder makes changes, and perhaps ends. */
+    private void race(Then then) throws Exception {
+        List<Change> held = random.nextBoolean() ? move() : List.of(add(Route.DIRECT), add(Route.DIRECT));
+        List<Call> calls = startCalls(0);
+        tell(held, then);
+        join(held, calls, then == Then.SPOIL);
+    }
+
+    /** Only a state that cannot be saved, or a hold that is undone, may give a call an error. */
+    private void join(List<Change> held, List<Call> calls, boolean undone) throws Exception {
+        List<Change> made = new ArrayList<>();
+        List<Change> failed = new ArrayList<>();
+        for (Call call : calls) {
+            try {
+                call.thread.join(EVENTUALLY);
+                made.add(call.change);
+                acknowledged++;
+            } catch (ExecutionException e) {
+                story.add("  " + call.change + " threw " + e.getCause());
+                require(undone && isFailure(e.getCause(), held.isEmpty()), "a call got an error with no cause for one");
+                failed.add(call.change);
+            }
+        }
+        rule.race(held, made, failed, undone);
+    }
+
+    /** A task's error may come wrapped. */
+    private static boolean isFailure(Throwable thrown, boolean byCrash) {
+        return thrown instanceof ThreadFailedError
+                || (thrown instanceof RefusedError && !byCrash)
+                || (thrown instanceof ExecutionException && isFailure(thrown.getCause(), byCrash));
+    }
+
+    private void end(boolean releases) throws Exception {
+        Then then = releases ? Then.RETURN : Then.SPOIL;
+        if (random.nextInt(3) == 0) {
+            race(then);
+        } else {
+            tell(List.of(), then);
+        }
+        if (releases) {
+            holder.join(EVENTUALLY);
+            rule.released();
+        } else {
+            requireHolderGets(RefusedError.class);
+        }
+        finishTheTask(releases);
+        // A read with the monitor might save what the calls have left unsaved.
+        if (!releases || random.nextInt(4) == 0) {
+            check();
+        }
+    }
+
+    private void requireHolderGets(Class<? extends Error> error) throws Exception {
+        try {
+            holder.join(EVENTUALLY);
+            require(false, "the holder returned");
+        } catch (ExecutionException e) {
+            require(error.isInstance(e.getCause()), "the holder got " + e.getCause());
+        }
+    }
+
+    private void finishTheTask(boolean released) throws Exception {
+        if (lateChange == null) {
+            return;
+        }
+        if (!released) {
+            check(); // the next holder has entered
+        }
+        boolean made = retrying(depot::finishTheTask);
+        story.add("the task that was left behind " + (made ? "ends" : "fails"));
+        require(made == released, released ? "a released hold's task failed" : "an undone hold's task went on");
+        if (made) {
+            acknowledged++;
+            rule.race(List.of(), List.of(lateChange), false);
+        }
+        lateChange = null;
+    }
+
+    // The crash, and after
+
+    /** These calls are spread over the moment of the crash. */
+    void startLastCalls(int overMillis) {
+        if (random.nextInt(3) == 0) {
+            lastCalls = startCalls(overMillis);
+        }
+    }
+
+    void afterTheCrash() throws Exception {
+        story.add("a node crashes");
+        boolean undone = ending == Ending.DIES || ending == Ending.LOSES_ITS_NODE;
+        join(List.of(), lastCalls, undone);
+        if (undone) {
+            requireHolderGets(ThreadFailedError.class);
+            check();
+            finishTheTask(false);
+        }
+        if (ending != Ending.LOSES_ITS_NODE && random.nextBoolean()) {
+            callBeside(add(pick(List.of(Route.values()))));
+        }
+    }
+
+    void check() throws Exception {
+        List<Integer> state = retrying(depot::state);
+        story.add("found " + show(state));
+        require(
+                rule.allowed().contains(state),
+                "the rule allows only "
+                        + rule.allowed().stream().map(Case::show).toList());
+        rule.found(state);
+    }
+
+    private static String show(List<Integer> state) {
+        return state.subList(0, Change.CONTAINERS).stream()
+                        .map(mask -> BitSet.valueOf(new long[] {Integer.toUnsignedLong(mask)}))
+                        .toList()
+                + " " + state.subList(Change.CONTAINERS, state.size());
+    }
+}

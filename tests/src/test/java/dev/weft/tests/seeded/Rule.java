@@ -1,0 +1,150 @@
+package dev.weft.tests.seeded;
+
+import dev.weft.tests.seeded.Change.Route;
+import dev.weft.tests.seeded.Change.Verb;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rule for writes without the monitor, as {@code docs/state.md} gives it. It follows what one process would hold, and
+ * each state that may be the saved one. A state is the value of each field of a {@link Depot}.
+ *
+ * <p>The rule lets a call save the object whole when in doubt. Here there is doubt only if the holder has used the same
+ * container in this hold, or if the call or the holder has gone by way of another thread or a static.
+ */
+final class Rule {
+    /** A state that may be the saved one, and the fields that the holder has changed since. */
+    private record Save(List<Integer> state, Set<Integer> unreleased) {}
+
+    private final boolean sharesOne;
+    private List<Integer> live = Collections.nCopies(Change.COUNT + 1, 0);
+    private Set<Save> saves = Set.of(new Save(live, Set.of()));
+    private final Set<Integer> usedByHolder = new HashSet<>();
+    private boolean holderInDoubt;
+
+    /** {@code sharesOne} says that the first two fields lead to one container. */
+    Rule(boolean sharesOne) {
+        this.sharesOne = sharesOne;
+    }
+
+    int live(int field) {
+        return live.get(field);
+    }
+
+    private int part(Change change) {
+        return sharesOne && change.field() == 1 ? 0 : change.field();
+    }
+
+    private List<Integer> apply(List<Integer> state, List<Change> changes) {
+        List<Integer> next = new ArrayList<>(state);
+        for (Change change : changes) {
+            int old = next.get(change.field());
+            next.set(
+                    part(change),
+                    switch (change.verb()) {
+                        case ADD -> old | (1 << change.token());
+                        case REMOVE -> old & ~(1 << change.token());
+                        case ASSIGN -> change.field() == Change.NOTE ? change.token() : 0;
+                        case INCREMENT -> old + 1;
+                    });
+            if (sharesOne) {
+                next.set(1, next.get(0));
+            }
+        }
+        return List.copyOf(next);
+    }
+
+    private Set<Integer> parts(Set<Integer> some, List<Change> more) {
+        Set<Integer> parts = new HashSet<>(some);
+        more.forEach(change -> parts.add(part(change)));
+        return parts;
+    }
+
+    /** The holder has got hold of what the change is for, or has passed it on. */
+    void reached(Change change) {
+        usedByHolder.add(part(change));
+        holderInDoubt |= change.route() != Route.DIRECT;
+    }
+
+    /**
+     * The holder makes its changes in order, while each of the others' is made by a call of its own.
+     *
+     * @param undone whether the hold may have been undone before those calls
+     */
+    void race(List<Change> held, List<Change> others, boolean undone) {
+        held.forEach(this::reached);
+        boolean mayBeWhole = others.stream().anyMatch(this::mayMeetTheHolder);
+        Set<Save> next = new HashSet<>();
+        for (Save save : saves) {
+            if (undone || others.stream().noneMatch(change -> meets(change, save.unreleased))) {
+                Set<Integer> unreleased = new HashSet<>(save.unreleased);
+                others.stream()
+                        .filter(change -> change.verb() == Verb.ASSIGN)
+                        .map(this::part)
+                        .forEach(unreleased::remove);
+                next.add(new Save(apply(save.state, others), parts(unreleased, held)));
+            }
+        }
+        for (int done = 0; mayBeWhole && done <= held.size(); done++) {
+            List<Integer> state = apply(apply(live, held.subList(0, done)), others);
+            next.add(new Save(state, parts(Set.of(), held.subList(done, held.size()))));
+        }
+        live = apply(apply(live, held), others);
+        saves = next;
+    }
+
+    private boolean meets(Change change, Set<Integer> holders) {
+        return change.verb() != Verb.ASSIGN && holders.contains(part(change));
+    }
+
+    private boolean mayMeetTheHolder(Change change) {
+        return meets(change, usedByHolder)
+                || change.route() != Route.DIRECT
+                || (holderInDoubt && change.verb() != Verb.ASSIGN);
+    }
+
+    /** As {@link #race}, where some calls have ended with an error. Each of those may have taken effect or not. */
+    void race(List<Change> held, List<Change> others, List<Change> failed, boolean undone) {
+        List<Integer> before = live;
+        Set<Save> savesBefore = saves;
+        Set<Save> all = new HashSet<>();
+        for (int subset = 0; subset < 1 << failed.size(); subset++) {
+            List<Change> made = new ArrayList<>(others);
+            for (int i = 0; i < failed.size(); i++) {
+                if ((subset >> i & 1) != 0) {
+                    made.add(failed.get(i));
+                }
+            }
+            live = before;
+            saves = savesBefore;
+            race(held, made, undone);
+            all.addAll(saves);
+        }
+        saves = all;
+    }
+
+    /** The holder has waited. A local variable may still lead to what it has used. */
+    void saved() {
+        saves = Set.of(new Save(live, Set.of()));
+    }
+
+    void released() {
+        saved();
+        usedByHolder.clear();
+        holderInDoubt = false;
+    }
+
+    /** What may be read after a failure. */
+    List<List<Integer>> allowed() {
+        return saves.stream().map(Save::state).distinct().toList();
+    }
+
+    /** There is no holder, and this allowed state has been read. */
+    void found(List<Integer> state) {
+        live = state;
+        released();
+    }
+}

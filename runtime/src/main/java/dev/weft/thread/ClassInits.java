@@ -45,10 +45,11 @@ public final class ClassInits {
 
     /** The JVM throws an initialiser's refusal once. Later users get another error, whose cause has only its text. */
     public static Throwable refusalBehind(Throwable thrown) {
-        return thrown instanceof NoClassDefFoundError
-                        && thrown.getCause() instanceof ExceptionInInitializerError first
-                        && first.getMessage() instanceof String text
-                        && text.startsWith(RECORDED)
+        String text =
+                thrown instanceof NoClassDefFoundError && thrown.getCause() instanceof ExceptionInInitializerError first
+                        ? first.getMessage()
+                        : null;
+        return text != null && text.startsWith(RECORDED)
                 ? new RefusedError(text.substring(RECORDED.length()).replaceFirst(" \\[in thread \".*\"]$", ""))
                 : thrown;
     }

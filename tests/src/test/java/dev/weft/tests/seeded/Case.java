@@ -56,6 +56,13 @@ final class Case {
     /** What the task that a holder has left behind will do. */
     private Change lateChange;
 
+    /** Whether that task's hold has ended by a {@code wait}, so that it is a task like any other. */
+    private boolean lateTaskIsFree;
+
+    private List<Change> slowChanges = List.of();
+    private LogicalThread<Boolean> slowCall;
+    private boolean swapped;
+
     private List<Call> lastCalls = List.of();
 
     private record Call(Change change, LogicalThread<Boolean> thread) {}
@@ -110,19 +117,26 @@ final class Case {
             target.hold(another);
             return null;
         };
+        if (random.nextInt(6) == 0) {
+            startASlowCall();
+        }
         story.add("a holder enters");
         holder = Weft.start(() -> throughTheDoomed ? doomed.call(hold) : hold.run());
         tell(List.of(), Then.STAY);
         for (int steps = 2 + random.nextInt(6); steps > 0 && tokens < Kind.TOKENS - 12; steps--) {
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(15)) {
                 case 0, 1, 2 -> holderChanges(List.of(draw(OWN_ROUTES, false)));
                 case 3 -> holderChanges(move());
                 case 4, 5, 6 -> callBeside(draw(List.of(Route.values()), true));
                 case 7, 8 -> read();
                 case 9 -> race(Then.STAY);
                 case 10 -> leaveATask();
+                case 11 -> startASlowCall();
+                case 12 -> finishTheSlowCall(false);
+                case 13 -> swap();
                 default -> {
                     tell(List.of(), Then.WAIT);
+                    lateTaskIsFree = lateChange != null;
                     rule.saved();
                 }
             }
@@ -141,6 +155,9 @@ final class Case {
     private Change remove(Route route) {
         int field = random.nextInt(Change.CONTAINERS);
         int held = rule.live(field);
+        for (Change slow : slowChanges) {
+            held &= ~(1 << slow.token());
+        }
         int token = held != 0 && random.nextInt(4) > 0 ? Integer.numberOfTrailingZeros(held) : Kind.TOKENS - 1;
         return new Change(route, Verb.REMOVE, field, token, (held >> token & 1) != 0);
     }
@@ -156,7 +173,7 @@ final class Case {
             case 1 -> new Change(Route.DIRECT, Verb.INCREMENT, Change.COUNT, 0, true);
             case 2, 3, 4 -> remove(route);
             case 5 ->
-                mayReplace && !sharesOne && lateChange == null
+                mayReplace && mayRearrange() && !swapped
                         ? new Change(Route.DIRECT, Verb.ASSIGN, 0, random.nextInt(Kind.values().length), true)
                         : add(route);
             default -> add(route);
@@ -166,6 +183,60 @@ final class Case {
             publish(change.field());
         }
         return change;
+    }
+
+    /** A container that another thread has in hand stays in its field, so that the change has one place to go. */
+    private boolean mayRearrange() {
+        return !sharesOne && lateChange == null && slowChanges.isEmpty();
+    }
+
+    private void swap() throws Exception {
+        if (mayRearrange()) {
+            holderChanges(List.of(new Change(Route.DIRECT, Verb.SWAP, 0, 0, true)));
+            swapped = true;
+            publish(0);
+            publish(2);
+        }
+    }
+
+    private void startASlowCall() throws Exception {
+        if (!slowChanges.isEmpty() || tokens > Kind.TOKENS - 12) {
+            return;
+        }
+        Change last = add(Route.DIRECT);
+        List<Change> changes = random.nextBoolean()
+                ? List.of(last)
+                : List.of(new Change(Route.DIRECT, Verb.ADD, last.field(), tokens++, true), last);
+        story.add("a slow call stops before the last of " + changes);
+        depot.resume(false);
+        slowChanges = changes;
+        slowCall = Weft.start(() -> depot.changeSlowly(changes, neighbour));
+        require(depot.awaitPause(), "the slow call did not get to its pause");
+        rule.slowCall = true;
+        rule.race(List.of(), List.of(), changes.subList(0, changes.size() - 1), false);
+    }
+
+    private void finishTheSlowCall(boolean undone) throws Exception {
+        if (slowChanges.isEmpty()) {
+            return;
+        }
+        story.add("the slow call goes on");
+        retrying(() -> depot.resume(true));
+        Change first = slowChanges.getFirst();
+        boolean keptTheFirst = slowChanges.size() == 1 || (rule.live(first.field()) >> first.token() & 1) != 0;
+        try {
+            slowCall.join(EVENTUALLY);
+            require(keptTheFirst, "a call returned whose first change had been undone");
+            acknowledged += slowChanges.size();
+            rule.race(List.of(), slowChanges, false);
+        } catch (ExecutionException e) {
+            story.add("  it threw " + e.getCause());
+            require(undone && isFailure(e.getCause(), false), "a call got an error with no cause for one");
+            rule.race(List.of(), List.of(), List.of(slowChanges.getLast()), true);
+            check();
+        }
+        slowChanges = List.of();
+        rule.slowCall = false;
     }
 
     private void publish(int field) {
@@ -279,14 +350,25 @@ final class Case {
         if (releases) {
             holder.join(EVENTUALLY);
             rule.released();
+            swapped = false;
         } else {
             requireHolderGets(RefusedError.class);
         }
-        finishTheTask(releases);
-        // A read with the monitor might save what the calls have left unsaved.
-        if (!releases || random.nextInt(4) == 0) {
+        afterTheHold(releases);
+    }
+
+    /** A read with the monitor might save what calls have left unsaved, so a release is seldom followed by one. */
+    private void afterTheHold(boolean released) throws Exception {
+        if (!released || random.nextInt(4) == 0) {
             check();
         }
+        if (swapped) {
+            swapped = false;
+            publish(0);
+            publish(2);
+        }
+        finishTheSlowCall(!released);
+        finishTheTask(released);
     }
 
     private void requireHolderGets(Class<? extends Error> error) throws Exception {
@@ -302,12 +384,11 @@ final class Case {
         if (lateChange == null) {
             return;
         }
-        if (!released) {
-            check(); // the next holder has entered
-        }
         boolean made = retrying(depot::finishTheTask);
         story.add("the task that was left behind " + (made ? "ends" : "fails"));
-        require(made == released, released ? "a released hold's task failed" : "an undone hold's task went on");
+        require(made || !released, "a released hold's task failed");
+        require(!made || released || lateTaskIsFree, "an undone hold's task went on");
+        lateTaskIsFree = false;
         if (made) {
             acknowledged++;
             rule.race(List.of(), List.of(lateChange), false);
@@ -330,8 +411,7 @@ final class Case {
         join(List.of(), lastCalls, undone);
         if (undone) {
             requireHolderGets(ThreadFailedError.class);
-            check();
-            finishTheTask(false);
+            afterTheHold(false);
         }
         if (ending != Ending.LOSES_ITS_NODE && random.nextBoolean()) {
             callBeside(add(pick(List.of(Route.values()))));

@@ -16,7 +16,9 @@ record Change(Route route, Verb verb, int field, int token, boolean flips) {
         REMOVE,
         /** Gives the field a new value without reading it. */
         ASSIGN,
-        INCREMENT
+        INCREMENT,
+        /** The first and the last container change places. */
+        SWAP
     }
 
     enum Route {

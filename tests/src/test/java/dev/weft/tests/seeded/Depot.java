@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -59,6 +60,8 @@ class Depot {
         final BlockingQueue<Order> orders = new LinkedBlockingQueue<>();
         final BlockingQueue<Boolean> answers = new LinkedBlockingQueue<>();
         final Map<Integer, Object> containers = new ConcurrentHashMap<>();
+        final Semaphore paused = new Semaphore(0);
+        final Semaphore resumed = new Semaphore(0);
         volatile CountDownLatch go;
         volatile Future<?> task;
 
@@ -110,6 +113,11 @@ class Depot {
         switch (change.verb()) {
             case INCREMENT -> count++;
             case ASSIGN -> assign(change);
+            case SWAP -> {
+                Object moved = first;
+                first = third[0];
+                third[0] = moved;
+            }
             default -> {
                 if (change.route() == Route.STATIC) {
                     return outside().change(change);
@@ -165,6 +173,30 @@ class Depot {
             }
             throw e;
         }
+    }
+
+    /** Keeps a container in a local variable, and stops before the last of its changes to it. */
+    boolean changeSlowly(List<Change> changes, Box another) throws InterruptedException {
+        Object container = container(changes.getFirst().field());
+        changes.subList(0, changes.size() - 1).forEach(change -> change.applyTo(container));
+        if (changes.getLast().token() % 2 == 0) {
+            another.node();
+        }
+        outside().paused.release();
+        outside().resumed.acquire();
+        changes.getLast().applyTo(container);
+        return true;
+    }
+
+    boolean awaitPause() throws InterruptedException {
+        return outside().paused.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Also takes back the last one's permit, if that call failed before it used it. */
+    boolean resume(boolean goesOn) {
+        outside().resumed.drainPermits();
+        outside().resumed.release(goesOn ? 1 : 0);
+        return true;
     }
 
     int read(int field, int way) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Hashtable;
@@ -120,10 +121,9 @@ enum Kind {
         int bit = 1 << token;
         int step = !flips ? 0 : adds ? bit : -bit;
         switch (container) {
-            case DelayQueue<?> queue -> change((Collection<Due>) queue, new Due(token), adds);
-            case Collection<?> elements -> change((Collection<Integer>) elements, token, adds);
-            case Map<?, ?> map when adds -> ((Map<Integer, String>) map).putIfAbsent(token, "here");
-            case Map<?, ?> map -> map.remove(token);
+            case DelayQueue<?> queue -> change((Collection<Due>) queue, new Due(token), adds, 0);
+            case Collection<?> elements -> change((Collection<Integer>) elements, token, adds, flips ? token : 0);
+            case Map<?, ?> map -> change((Map<Integer, String>) map, token, adds, flips ? token : 0);
             case StringBuffer text -> text.setCharAt(token, adds ? 'x' : '-');
             case AtomicBoolean[] flags -> flags[token].set(adds);
             case AtomicInteger number -> number.addAndGet(step);
@@ -157,8 +157,28 @@ enum Kind {
         }
     }
 
-    private static <T> void change(Collection<T> elements, T element, boolean adds) {
-        var _ = adds ? elements.add(element) : elements.remove(element);
+    private static <T> void change(Collection<T> elements, T element, boolean adds, int way) {
+        switch ((adds ? 0 : 4) + way % 4) {
+            case 0 -> elements.add(element);
+            case 1 -> elements.addAll(List.of(element));
+            case 2 -> Stream.of(element).forEach(elements instanceof Deque<T> deque ? deque::push : elements::add);
+            case 3 -> Collections.addAll(elements, element);
+            case 4 -> elements.remove(element);
+            case 5 -> elements.removeIf(element::equals);
+            default -> elements.removeAll(List.of(element));
+        }
+    }
+
+    private static void change(Map<Integer, String> map, int token, boolean adds, int way) {
+        switch ((adds ? 0 : 4) + way % 4) {
+            case 0 -> map.putIfAbsent(token, "here");
+            case 1 -> map.put(token, "here");
+            case 2 -> map.computeIfAbsent(token, _ -> "here");
+            case 3 -> map.merge(token, "here", String::concat);
+            case 4 -> map.remove(token);
+            case 5 -> map.keySet().remove(token);
+            default -> map.computeIfPresent(token, (_, _) -> null);
+        }
     }
 
     /** Reads in the ways that programs do: by a copy, a loop, a stream or the text. A token that is there twice shows. */
@@ -257,7 +277,7 @@ enum Kind {
             Lock lock = lock(true);
             lock.lock();
             try {
-                Kind.change(tokens, Integer.valueOf(token), adds);
+                Kind.change(tokens, Integer.valueOf(token), adds, 0);
             } finally {
                 lock.unlock();
             }
@@ -282,7 +302,7 @@ enum Kind {
         @Override
         public void change(int token, boolean adds, int step) {
             synchronized (guard) {
-                Kind.change(tokens, Integer.valueOf(token), adds);
+                Kind.change(tokens, Integer.valueOf(token), adds, 0);
             }
         }
 

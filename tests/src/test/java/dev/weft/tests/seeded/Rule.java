@@ -13,7 +13,8 @@ import java.util.Set;
  * each state that may be the saved one. A state is the value of each field of a {@link Depot}.
  *
  * <p>The rule lets a call save the object whole when in doubt. Here there is doubt only if the holder has used the same
- * container in this hold, or if the call or the holder has gone by way of another thread or a static.
+ * container in this hold, or if the call or the holder has gone by way of another thread or a static, or while a
+ * slow call is under way.
  */
 final class Rule {
     /** A state that may be the saved one, and the fields that the holder has changed since. */
@@ -24,6 +25,9 @@ final class Rule {
     private Set<Save> saves = Set.of(new Save(live, Set.of()));
     private final Set<Integer> usedByHolder = new HashSet<>();
     private boolean holderInDoubt;
+
+    /** Whether a call is under way that has not saved its changes, or may not have. */
+    boolean slowCall;
 
     /** {@code sharesOne} says that the first two fields lead to one container. */
     Rule(boolean sharesOne) {
@@ -41,6 +45,10 @@ final class Rule {
     private List<Integer> apply(List<Integer> state, List<Change> changes) {
         List<Integer> next = new ArrayList<>(state);
         for (Change change : changes) {
+            if (change.verb() == Verb.SWAP) {
+                Collections.swap(next, 0, 2);
+                continue;
+            }
             int old = next.get(change.field());
             next.set(
                     part(change),
@@ -48,7 +56,7 @@ final class Rule {
                         case ADD -> old | (1 << change.token());
                         case REMOVE -> old & ~(1 << change.token());
                         case ASSIGN -> change.field() == Change.NOTE ? change.token() : 0;
-                        case INCREMENT -> old + 1;
+                        default -> old + 1;
                     });
             if (sharesOne) {
                 next.set(1, next.get(0));
@@ -59,13 +67,13 @@ final class Rule {
 
     private Set<Integer> parts(Set<Integer> some, List<Change> more) {
         Set<Integer> parts = new HashSet<>(some);
-        more.forEach(change -> parts.add(part(change)));
+        more.forEach(change -> parts.addAll(change.verb() == Verb.SWAP ? Set.of(0, 2) : Set.of(part(change))));
         return parts;
     }
 
     /** The holder has got hold of what the change is for, or has passed it on. */
     void reached(Change change) {
-        usedByHolder.add(part(change));
+        usedByHolder.addAll(parts(Set.of(), List.of(change)));
         holderInDoubt |= change.route() != Route.DIRECT;
     }
 
@@ -101,7 +109,8 @@ final class Rule {
     }
 
     private boolean mayMeetTheHolder(Change change) {
-        return meets(change, usedByHolder)
+        return slowCall
+                || meets(change, usedByHolder)
                 || change.route() != Route.DIRECT
                 || (holderInDoubt && change.verb() != Verb.ASSIGN);
     }

@@ -194,6 +194,7 @@ final class Bodies implements Application {
     @Override
     public long restore(Object body, byte[] state, long keep) {
         Identity.require(body).tracker = null;
+        Parts.undoing(Identity.require(body));
         long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));
         return replaced;

@@ -4,6 +4,8 @@ import dev.weft.values.IdentityHashes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +38,11 @@ final class Claims {
         }
     }
 
-    /** One owner's claim on one object. It is changed under its own monitor, and read without. */
+    /** One owner's claim on one object. */
     static final class Claim extends WeakReference<Object> {
+        private static final AtomicReferenceFieldUpdater<Claim, Parts.Owner> OWNER =
+                AtomicReferenceFieldUpdater.newUpdater(Claim.class, Parts.Owner.class, "owner");
+
         volatile Parts.Owner owner;
 
         /** The first other owner to have had the object at the same time. Nobody may change it from then on. */
@@ -55,7 +60,31 @@ final class Claims {
             this.walk = walk;
             this.fields = fields;
         }
+
+        /** The first field by which a later walk comes starts the fields afresh. */
+        void renew(long number, long mask) {
+            if (number > walk) {
+                fields = mask;
+                walk = number;
+            } else if ((fields & mask) != mask) {
+                fields = fields | mask;
+            }
+        }
+
+        /** False if a third owner was first. */
+        boolean takeOver(Parts.Owner last, Parts.Owner next, long number, long mask) {
+            walk = Long.MAX_VALUE; // each owner numbers its own walks, and the claim must not seem over in between
+            boolean taken = OWNER.compareAndSet(this, last, next) || owner == next;
+            if (taken) {
+                fields = mask;
+                walk = number;
+            }
+            return taken;
+        }
     }
+
+    /** A spin lock, since a thread that waits here must keep its carrier. */
+    private final AtomicBoolean adding = new AtomicBoolean();
 
     private volatile Table table = new Table(LEAST_SLOTS);
 
@@ -78,16 +107,25 @@ final class Claims {
     }
 
     /** Returns the claim that the part has, which is a new one unless another thread was first. */
-    synchronized Claim add(Object part, Parts.Owner owner, long walk, long fields) {
-        Claim claim = get(part);
-        if (claim == null) {
+    Claim add(Object part, Parts.Owner owner, long walk, long fields) {
+        Claim made = new Claim(part, owner, walk, fields);
+        int hash = hash(part);
+        while (!adding.compareAndSet(false, true)) {
+            Thread.onSpinWait();
+        }
+        try {
+            Claim first = find(part);
+            if (first != null) {
+                return first;
+            }
             if (2 * table.used >= table.hashes.length) {
                 table = withoutCollected(table);
             }
-            claim = new Claim(part, owner, walk, fields);
-            table.add(hash(part), claim);
+            table.add(hash, made);
+            return made;
+        } finally {
+            adding.set(false);
         }
-        return claim;
     }
 
     private static Table withoutCollected(Table old) {

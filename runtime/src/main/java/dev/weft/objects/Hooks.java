@@ -182,6 +182,27 @@ public final class Hooks {
                                 .toArray());
     }
 
+    /** Before the value is stored in the target. */
+    public static void attaching(@Nullable Object target, @Nullable Object value) {
+        if (Parts.any && target != null && value != null && !PartType.isIgnored(target)) {
+            Parts.attaching(value, target, -1);
+        }
+    }
+
+    /** As {@link #attaching}, for all that an array or one of the JDK's collections holds. */
+    public static void attachingAll(@Nullable Object target, @Nullable Object values) {
+        if (Parts.any && target != null && values != null && !PartType.isIgnored(target)) {
+            Parts.attachingAll(values, target);
+        }
+    }
+
+    public static void attachingToField(@Nullable Object shared, @Nullable Object value, long mask) {
+        Identity identity = Identity.of(shared);
+        if (identity != null && identity.owner != null && shared != null && value != null) {
+            Parts.attaching(value, shared, mask);
+        }
+    }
+
     public static @Nullable Object elementOrNull(@Nullable Object array, int index) {
         return array instanceof Object[] all && index >= 0 && index < all.length ? all[index] : null;
     }

@@ -99,7 +99,7 @@ final class PartType {
 
     /** Comes before an object of this class is claimed. */
     void claiming() {
-        claimed = true;
+        claimed = isChangeable;
     }
 
     /** Whether {@code get} or {@code next} changes the value. */

@@ -4,11 +4,14 @@ import dev.weft.RefusedError;
 import dev.weft.objects.Claims.Claim;
 import dev.weft.thread.Frame;
 import dev.weft.values.Fields;
+import dev.weft.values.IdentityHashes;
 import dev.weft.values.Reachable;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +32,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A part can meet outside code only once a frame of its body has been exposed or has given out a task. The body's
- *       parts are claimed before that step, and again before each later save reads them. So each saved part that
- *       outside code can hold has a claim.
+ *       parts are claimed before that step, each later one before it is attached, and all again before each save reads
+ *       them. So each part that outside code can hold has a claim.
  *   <li>Woven code looks for a claim before each change, and again after it if it found none. If neither look finds one,
  *       the change came before the claim, and so before the save that first has the part.
  *   <li>A change by the owner marks the fields that lead to the part, so it is saved as any other write.
  *   <li>A claim outlasts its body and an undoing, so a change to the object that was left behind is refused. It ends only
  *       when the owner is deleted, or has been saved whole without the part.
  * </ol>
+ *
+ * <p>Nothing here may block. A thread that has left its carrier is kept off it while its object is saved, and the saver
+ * comes here too.
  */
 final class Parts {
     /** Whether anything is claimed in this process. Woven code asks first. */
@@ -44,6 +52,8 @@ final class Parts {
     static boolean anyChangedByReads;
 
     private static final Claims CLAIMS = new Claims();
+    private static final AtomicReferenceFieldUpdater<Identity, Owner> OWNER =
+            AtomicReferenceFieldUpdater.newUpdater(Identity.class, Owner.class, "owner");
     private static final AtomicInteger LOADS = new AtomicInteger();
     private static final AtomicInteger EXPOSURES = new AtomicInteger();
 
@@ -62,7 +72,7 @@ final class Parts {
         }
     };
 
-    /** One body between two undoings, or one constant of a shared class. Walks run under its monitor. */
+    /** One body between two undoings, or one constant of a shared class. */
     static final class Owner {
         /** A shared object's ref, or a constant's field. */
         private final Object name;
@@ -70,10 +80,16 @@ final class Parts {
         /** Empty once the body has left the heap or been undone, and for a constant. */
         private final WeakReference<@Nullable Identity> identity;
 
-        private volatile long walks;
+        private final AtomicLong walks = new AtomicLong();
+
+        /** Whether a walk has met all its parts. */
+        private volatile boolean walked;
 
         /** Claims that no walk from this one on has met are over. */
         private volatile long oldestWalk;
+
+        /** An undoing has begun, so the body no longer shows what is a part. */
+        private volatile boolean undoing;
 
         private Owner(Object name, @Nullable Identity identity) {
             this.name = name;
@@ -90,14 +106,11 @@ final class Parts {
         if (!identity.type.hasParts) {
             return;
         }
-        Owner owner = identity.owner;
-        if (owner == null) {
-            synchronized (identity) {
-                owner = Objects.requireNonNullElseGet(identity.owner, () -> new Owner(identity.ref, identity));
-                identity.owner = owner;
-            }
+        if (identity.owner == null) {
+            OWNER.compareAndSet(identity, null, new Owner(identity.ref, identity));
         }
-        if (owner.walks == 0 && !identity.constructing) {
+        Owner owner = Objects.requireNonNull(identity.owner);
+        if (!owner.walked && !identity.constructing) {
             claimAll(identity, owner, null);
         }
     }
@@ -146,6 +159,14 @@ final class Parts {
         }
     }
 
+    /** Comes before {@link #undone}, and before the body is changed. */
+    static void undoing(Identity identity) {
+        Owner owner = identity.owner;
+        if (owner != null) {
+            owner.undoing = true;
+        }
+    }
+
     /** The body has been put back to a save. Nobody may change the parts that were replaced. */
     static void undone(Identity identity) {
         Owner before = identity.owner;
@@ -166,16 +187,70 @@ final class Parts {
         new Walk(new Owner(constant, null), 0, null).claimFrom(value, 0);
     }
 
+    /** Comes before the value is stored in the target, which may be a body, a part or a view of one. */
+    static void attaching(Object value, Object target, long fields) {
+        Identity body = Identity.of(target);
+        Owner owner = body == null ? null : body.owner;
+        if (owner != null) {
+            claimAttached(value, owner, fields);
+            return;
+        }
+        PartType type = PartType.of(target);
+        Claim claim = type.mayBeClaimed() ? CLAIMS.get(target) : null;
+        if (claim != null && claim.rival == null && isCurrent(claim)) {
+            claimAttached(value, claim.owner, claim.fields);
+            return;
+        }
+        for (var getter : type.backings) {
+            Object backing = getter.apply(target);
+            if (backing != null && backing != target) {
+                attaching(value, backing, fields);
+            }
+        }
+    }
+
+    static void attachingAll(Object values, Object target) {
+        if (!IdentityHashes.mayHaveOne(target) && PartType.of(target).backings.isEmpty()) {
+            return;
+        }
+        if (values instanceof Object[] array) {
+            Arrays.stream(array).filter(Objects::nonNull).forEach(value -> attaching(value, target, -1));
+        } else if (values.getClass().getClassLoader() == null && values instanceof Map<?, ?> map) {
+            attachingAll(map.keySet(), target);
+            attachingAll(map.values(), target);
+        } else if (values.getClass().getClassLoader() == null && values instanceof Collection<?> elements) {
+            attachingAll(elements.toArray(), target);
+        }
+    }
+
+    /**
+     * Stops at whatever has a claim, and so claims immutable links too: a long chain is not walked again for each new one.
+     * The claims outlast one save, which may come before the store.
+     */
+    private static void claimAttached(Object root, Owner owner, long fields) {
+        Walk walk = new Walk(owner, owner.walks.get() + 1, null);
+        Reachable.walk(root, value -> {
+            Claim claim = CLAIMS.get(value);
+            if (Immutables.isAtom(value) || (claim != null && isCurrent(claim))) {
+                return false;
+            }
+            walk.claim(value, fields);
+            return true;
+        });
+    }
+
+    private static boolean isCurrent(Claim claim) {
+        return claim.rival != null || claim.walk >= claim.owner.oldestWalk;
+    }
+
     private static long claimAll(Identity identity, Owner owner, @Nullable Owner before) {
         Object body = Objects.requireNonNull(identity.body);
-        synchronized (owner) {
-            Walk walk = new Walk(owner, owner.walks + 1, before);
-            for (Root root : ROOTS.get(body.getClass())) {
-                walk.claimFrom(root.getter.apply(body), root.mask);
-            }
-            owner.walks = walk.number;
-            return walk.number;
+        Walk walk = new Walk(owner, owner.walks.incrementAndGet(), before);
+        for (Root root : ROOTS.get(body.getClass())) {
+            walk.claimFrom(root.getter.apply(body), root.mask);
         }
+        owner.walked = true;
+        return walk.number;
     }
 
     /** One pass over an owner's parts. Each is claimed before its fields are read, so none can be added unseen. */
@@ -200,36 +275,33 @@ final class Parts {
                 if (Immutables.isAtom(value)) {
                     return false;
                 }
-                PartType type = PartType.of(value);
-                if (type.isChangeable && !(value.getClass().isArray() && Array.getLength(value) == 0)) {
-                    claim(value, type, mask);
+                if (PartType.of(value).isChangeable) {
+                    claim(value, mask);
                 }
                 return true;
             });
         }
 
-        private void claim(Object part, PartType type, long mask) {
+        void claim(Object part, long mask) {
+            if (part.getClass().isArray() && Array.getLength(part) == 0) {
+                return;
+            }
             Claim claim = CLAIMS.get(part);
             if (claim == null) {
                 any = true;
                 if (PartType.isChangedByReads(part)) {
                     anyChangedByReads = true;
                 }
-                type.claiming();
+                PartType.of(part).claiming();
                 claim = CLAIMS.add(part, owner, number, mask);
             }
+            Owner last = claim.owner;
             if (claim.rival != null) {
                 return;
-            }
-            synchronized (claim) {
-                Owner last = claim.owner;
-                if (last == owner || last == before || !isHeld(claim, part)) {
-                    claim.fields = last == owner && claim.walk == number ? claim.fields | mask : mask;
-                    claim.walk = number;
-                    claim.owner = owner;
-                } else if (claim.rival == null) {
-                    claim.rival = owner;
-                }
+            } else if (last == owner) {
+                claim.renew(number, mask);
+            } else if (!((last == before || !isHeld(claim, part)) && claim.takeOver(last, owner, number, mask))) {
+                claim.rival = owner;
             }
         }
 
@@ -312,7 +384,7 @@ final class Parts {
                     return admit(claim, part); // an undoing may have come first
                 }
                 // A running call may have taken it out of the state to hand it over.
-                if (!partsNow(identity).contains(part)) {
+                if (!partsNow(identity).contains(part) && !owner.undoing) {
                     return false;
                 }
             }

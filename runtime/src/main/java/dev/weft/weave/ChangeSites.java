@@ -17,6 +17,7 @@ import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +56,8 @@ final class ChangeSites {
 
     /** What is left to do after the instruction in hand: for the value on the stack, and for these locals. */
     private boolean onStack;
+
+    private boolean keepsResult;
 
     private final List<Integer> inLocals = new ArrayList<>();
 
@@ -110,8 +113,19 @@ final class ChangeSites {
         switch (site.listing.at(index)) {
             case InvokeInstruction call -> call(index, call);
             case FieldInstruction access when isInEnum(access) -> site.expose();
-            case FieldInstruction access -> store(index, TypeKind.from(access.typeSymbol()), false);
-            case ArrayStoreInstruction store -> store(index, store.typeKind().asLoadable(), true);
+            case FieldInstruction access
+            when access.opcode() == Opcode.PUTFIELD -> {
+                attachToField(index, access);
+                store(index, TypeKind.from(access.typeSymbol()), false);
+            }
+            case ArrayStoreInstruction store -> {
+                if (store.typeKind() == TypeKind.REFERENCE && !isNew(index) && mayBePart(index, 2)) {
+                    site.code.dup2_x1().pop2().dup2().swap();
+                    site.hook("attaching");
+                    site.code.dup_x2().pop();
+                }
+                store(index, store.typeKind().asLoadable(), true);
+            }
             case null, default -> {}
         }
     }
@@ -119,6 +133,10 @@ final class ChangeSites {
     void after(int index) {
         if (onStack) {
             site.hook("changed");
+        }
+        if (keepsResult) {
+            site.code.dup().aload(inLocals.getFirst()).swap();
+            site.hook("attaching");
         }
         for (int local : inLocals) {
             site.code.aload(local);
@@ -129,6 +147,7 @@ final class ChangeSites {
         }
         keyLocal = -1;
         onStack = false;
+        keepsResult = false;
         inLocals.clear();
         if (site.listing.at(index) instanceof InvokeInstruction call
                 && JdkEffects.changesResult(
@@ -196,6 +215,26 @@ final class ChangeSites {
                     case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, NewObjectInstruction _ -> true;
                     case null, default -> false;
                 };
+    }
+
+    private boolean mayBePart(int index, int operand) {
+        ClassDesc type = site.operands.input(index, operand).type;
+        return type == null || !site.owner.hierarchy.isImmutable(type);
+    }
+
+    private void attachToField(int index, FieldInstruction access) {
+        if (access.typeSymbol().isPrimitive() || !mayBePart(index, 1)) {
+            return;
+        }
+        FieldInfo field = FieldSites.shareableField(site, index, access);
+        if (field != null && field.isState()) {
+            site.code.dup2().loadConstant(site.owner.hierarchy.mask(field));
+            site.hook("attachingToField");
+        }
+        if (CHANGING.equals(hookOfStore(index))) {
+            site.code.dup2();
+            site.hook("attaching");
+        }
     }
 
     private void store(int index, TypeKind kind, boolean isElement) {
@@ -374,7 +413,29 @@ final class ChangeSites {
                 site.code.astore(inLocals.getLast());
             }
         }
+        if (!inLocals.isEmpty()) {
+            attachArguments(index, call, operands.getFirst().index, slots);
+        }
         site.loadArguments(type, slots);
+    }
+
+    /** {@code target} is the operand that the call changes. A callback's result can be claimed only once it is stored. */
+    private void attachArguments(int index, InvokeInstruction call, int target, int[] slots) {
+        String name = call.name().stringValue();
+        int operand = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
+        for (int i = 0; i < slots.length; i++) {
+            ClassDesc parameter = call.typeSymbol().parameterType(i);
+            if (i != target
+                    && !parameter.isPrimitive()
+                    && mayBePart(index, operand)
+                    && JdkEffects.keepsArgument(name, parameter)) {
+                (target < 0 ? site.code.dup() : site.code.aload(slots[target])).aload(slots[i]);
+                site.hook(JdkEffects.keepsElements(name, parameter) ? "attachingAll" : "attaching");
+            }
+            operand += TypeKind.from(parameter).slotSize();
+        }
+        keepsResult =
+                JdkEffects.keepsResult(name) && !call.typeSymbol().returnType().isPrimitive();
     }
 
     /** Older compilers join strings by a chain of calls on a new builder, which the JIT must still recognise. */

@@ -106,6 +106,22 @@ final class JdkEffects {
         };
     }
 
+    /** For a method that changes something: whether it may store this argument there. */
+    static boolean keepsArgument(String method, ClassDesc parameter) {
+        return !method.matches("remove.*|retain.*|sort|drainTo|toArray")
+                && !parameter.descriptorString().startsWith("Ljava/util/function/");
+    }
+
+    /** Whether what it stores of such an argument is the elements. */
+    static boolean keepsElements(String method, ClassDesc parameter) {
+        return method.startsWith("addAll") || method.equals("putAll") || method.endsWith("copy") || parameter.isArray();
+    }
+
+    /** Whether the method stores what a callback gives it, and returns that. */
+    static boolean keepsResult(String method) {
+        return method.startsWith("compute") || method.equals("merge") || method.endsWith("ateAndGet");
+    }
+
     /** Whether the method runs some other on its first argument, which changes it unseen if that is the JDK's too. */
     static boolean invokes(String owner, String method, MethodTypeDesc type) {
         return method.startsWith("invoke")

@@ -93,15 +93,20 @@ final class Rule {
                         .filter(change -> change.verb() == Verb.ASSIGN)
                         .map(this::part)
                         .forEach(unreleased::remove);
-                next.add(new Save(apply(save.state, others), parts(unreleased, held)));
+                next.add(new Save(apply(save.state, others), parts(unreleased, effective(held))));
             }
         }
         for (int done = 0; mayBeWhole && done <= held.size(); done++) {
             List<Integer> state = apply(apply(live, held.subList(0, done)), others);
-            next.add(new Save(state, parts(Set.of(), held.subList(done, held.size()))));
+            next.add(new Save(state, parts(Set.of(), effective(held.subList(done, held.size())))));
         }
         live = apply(apply(live, held), others);
         saves = next;
+    }
+
+    /** A holder's write that changes nothing leaves nothing to keep or to undo. */
+    private static List<Change> effective(List<Change> held) {
+        return held.stream().filter(Change::flips).toList();
     }
 
     private boolean meets(Change change, Set<Integer> holders) {

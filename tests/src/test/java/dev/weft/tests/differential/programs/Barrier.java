@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.Box;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -279,6 +280,9 @@ public final class Barrier {
     @Shared
     static class Store {
         private Stock stock = new Stock();
+        private final Stock[] shelf = new Stock[1];
+        private final List<Stock> spares = new ArrayList<>();
+        private final Map<String, List<Stock>> named = new HashMap<>();
 
         /** Describes the stock that the last round left, and gives the static a new one. */
         synchronized String restock(String key) {
@@ -286,6 +290,32 @@ public final class Barrier {
             stock = new Stock();
             STOCKS.put(key, stock);
             return before;
+        }
+
+        /** Another object tries to change each new part while this hold has yet to save it. */
+        synchronized List<String> attach(String key, Box stranger) throws Exception {
+            Map<String, Consumer<Stock>> ways = new TreeMap<>();
+            ways.put("field", fresh -> stock = fresh);
+            ways.put("element", fresh -> shelf[0] = fresh);
+            ways.put("add", spares::add);
+            ways.put("addAll", fresh -> spares.addAll(List.of(fresh)));
+            ways.put("view", fresh -> spares.listIterator().add(fresh));
+            ways.put("put", fresh -> named.put("put", List.of(fresh)));
+            ways.put("compute", fresh -> named.computeIfAbsent(key + spares.size(), _ -> List.of(fresh)));
+            ways.put("fill", fresh -> Arrays.fill(shelf, fresh));
+            List<String> allowed = new ArrayList<>();
+            for (var way : ways.entrySet()) {
+                Stock fresh = new Stock();
+                STOCKS.put(key, fresh);
+                way.getValue().accept(fresh);
+                try {
+                    stranger.call(() -> apply(key, "add"));
+                    allowed.add(way.getKey());
+                } catch (RefusedError _) {
+                    // As it should be.
+                }
+            }
+            return allowed;
         }
 
         /** Uses no field. */
@@ -341,6 +371,11 @@ public final class Barrier {
         String key = run.key(0);
         run.get(Store.class).restock(key);
         return run.box(0).call(() -> apply(key, "collect"));
+    }
+
+    @Differs("allowed []")
+    public static Object soIsChangingAPartThatHasNotBeenSavedYet(Run run) throws Exception {
+        return "allowed " + run.get(Store.class).attach(run.key(0), run.box(0));
     }
 
     public static Object anyoneMayReadAPart(Run run) throws Exception {

@@ -7,9 +7,11 @@ import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Ticket;
 import dev.weft.membership.Timing;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ final class Watch {
 
     /** The time between two renewals, and a pause as long as a lease. */
     private static final int SILENT_TICKS = Ticks.ofMillis(3_000);
+
+    /** A lost machine's members last renewed up to this far apart. They go in one epoch, when the first is due. */
+    private static final int RENEWAL_TICKS = (int) (Timing.RENEW / Ticks.NANOS);
 
     private static final int VERDICT_TICKS = Ticks.ofMillis(500);
     private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(1_000);
@@ -137,7 +142,25 @@ final class Watch {
                         .map(Granted::incarnation)
                         .filter(state.leaseWaits()::containsKey)
                         .toList();
-        return new Testimony(state.view().epoch(), silentFor(QUIET_TICKS), silentFor(SILENT_TICKS), leased);
+        return new Testimony(state.view().epoch(), silentFor(QUIET_TICKS), silent(state), leased);
+    }
+
+    private List<Long> silent(ClusterState state) {
+        List<Long> nearly = silentFor(SILENT_TICKS - RENEWAL_TICKS);
+        Set<String> machines = new HashSet<>();
+        for (long member : nearly) {
+            if (silenceTicks(member) >= SILENT_TICKS) {
+                machines.add(machineOf(state, member));
+            }
+        }
+        return nearly.stream()
+                .filter(member -> machines.contains(machineOf(state, member)))
+                .toList();
+    }
+
+    private static String machineOf(ClusterState state, long incarnation) {
+        Registration member = state.member(incarnation);
+        return member == null ? "" : member.profile().machine();
     }
 
     private List<Long> silentFor(int ticks) {

@@ -10,6 +10,7 @@ import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Report;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +48,25 @@ class LeaseTest {
         world.heal();
         cluster.settle();
         assertThat(a.client.self()).isGreaterThan(old);
+    }
+
+    @Test
+    void theSilentMembersOfOneMachineGoInOneEpochAndItsOthersStay() {
+        List<Member> lost = new ArrayList<>(List.of(a));
+        for (int i = 0; i < 3; i++) {
+            world.run(120);
+            lost.add(cluster.node("a" + i, "ma"));
+        }
+        Member healthy = cluster.node("healthy", "ma");
+        cluster.settle();
+        lost.forEach(member -> member.host.pause());
+
+        world.await(3_100, () -> b.view().member(a.client.self()) == null);
+        assertThat(cluster.status().evictions())
+                .hasSize(4)
+                .extracting(Departure::epoch)
+                .containsOnly(b.view().fenceEpoch());
+        assertThat(b.view().member(healthy.client.self())).isNotNull();
     }
 
     @Test

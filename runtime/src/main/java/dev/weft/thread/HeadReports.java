@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,10 @@ final class HeadReports {
         private long arrivedNanos;
         private @Nullable Made made;
 
-        /** Set while the head is here and its trackers cannot know that. */
+        /** The head is here, and its trackers cannot know that. */
+        private boolean unreported;
+
+        /** Set only while it is unreported, and only once a batch has ended, since most heads leave before that. */
         private Loop.@Nullable Timer due;
     }
 
@@ -55,6 +60,11 @@ final class HeadReports {
     private final Loop loop;
     private final Messenger messenger;
     private final Trackers trackers;
+
+    /** The strands whose heads have come unreported in this batch. */
+    private final List<Strand> arrivals = new ArrayList<>();
+
+    private final Runnable setTimers = this::setTimers;
 
     /** For each tracker, as {@link Retract} has them. At each period's end the older go, and the newer become the older. */
     private Long2ObjectMap<LongArrayList> newerRetractions = new Long2ObjectLinkedOpenHashMap<>();
@@ -80,13 +90,27 @@ final class HeadReports {
         trail.awayMillis = awayMillis + HOP_MILLIS;
         // A caller reports a little sooner than its callees would, since the head keeps coming back to it.
         boolean returned = strand.outcall != null && strand.outcall.reply != null;
-        int leftMillis = REPORT_AFTER_MILLIS - trail.awayMillis - (returned ? 2 * HOP_MILLIS : 0);
-        if (leftMillis <= 0) {
+        if (trail.awayMillis + (returned ? 2 * HOP_MILLIS : 0) >= REPORT_AFTER_MILLIS) {
             report(strand);
-        } else {
-            trail.arrivedNanos = loop.nanoTime();
-            trail.due = loop.schedule(leftMillis * Limits.MILLI, () -> report(strand));
+            return;
         }
+        trail.unreported = true;
+        trail.arrivedNanos = loop.nanoTime();
+        if (arrivals.isEmpty()) {
+            loop.atBatchEnd(setTimers);
+        }
+        arrivals.add(strand);
+    }
+
+    private void setTimers() {
+        for (Strand strand : arrivals) {
+            Trail trail = strand.trail;
+            if (trail.unreported && trail.due == null) {
+                long dueNanos = trail.arrivedNanos + (REPORT_AFTER_MILLIS - trail.awayMillis) * Limits.MILLI;
+                trail.due = loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), () -> report(strand));
+            }
+        }
+        arrivals.clear();
     }
 
     /** The head leaves this member, or the thread has died. */
@@ -95,6 +119,9 @@ final class HeadReports {
         if (trail.due != null) {
             trail.due.cancel();
             trail.due = null;
+        }
+        if (trail.unreported) {
+            trail.unreported = false;
             trail.awayMillis += (int) ((loop.nanoTime() - trail.arrivedNanos) / Limits.MILLI);
         }
         if (strand.outcall == null || strand.death != null) {
@@ -105,6 +132,7 @@ final class HeadReports {
     private void report(Strand strand) {
         Trail trail = strand.trail;
         retract(strand);
+        trail.unreported = false;
         trail.due = null;
         trail.awayMillis = 0;
         LongList callers = callers(strand);
@@ -180,7 +208,7 @@ final class HeadReports {
             if (made != null
                     && (made.first != trackers.first(strand.id)
                             || made.second != trackers.second(strand.id, self, callers(strand)))) {
-                if (strand.head && strand.trail.due == null) {
+                if (strand.head && !strand.trail.unreported) {
                     report(strand);
                 } else {
                     retract(strand);

@@ -14,6 +14,9 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,49 @@ class PauseTest {
         Thread.sleep(600);
         frozen.forEach(Faults::resume);
         assertThat(Duration.ofNanos(target.join() - sentAt)).isLessThan(INTERRUPT_LIMIT);
+    }
+
+    @Test
+    void anInterruptDoesNotWaitForItsSendersSave() throws Exception {
+        List<Box> boxes = Box.apart(4);
+        Box log = boxes.getFirst();
+        List<String> backups = boxes.stream().skip(1).map(Box::node).toList();
+        LogicalThread<Long> target = Weft.start(InterruptTest::sleepUntilInterruptedThenUndisturbed);
+        backups.forEach(Faults::pause);
+        long sentAt = System.nanoTime();
+        Weft.start(() -> log.call(() -> {
+            log.add(1);
+            target.interrupt();
+            return null;
+        }));
+        Thread.sleep(800);
+        boolean awaitedTheSave = target.isAlive();
+        backups.forEach(Faults::resume);
+        assertThat(Duration.ofNanos(target.join() - sentAt)).isLessThan(INTERRUPT_LIMIT);
+        assertThat(awaitedTheSave)
+                .as("the target's end waits for the release that it inherited")
+                .isTrue();
+    }
+
+    @Test
+    void aDeadThreadThatReadsASocketIsStoppedAndItsLockFreed() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box lock = boxes.get(1);
+        Box arrived = boxes.get(2);
+        String caller = boxes.getFirst().node();
+        LogicalThread<Integer> reader = Weft.start(() -> boxes.getFirst()
+                .call(() -> lock.locked(() -> {
+                    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                            Socket socket = new Socket(silent.getInetAddress(), silent.getLocalPort())) {
+                        arrived.add(lock.add(1));
+                        return socket.getInputStream().read();
+                    }
+                })));
+        arrived.awaitCount(1);
+        long pausedAt = System.nanoTime();
+        Faults.pause(caller);
+        assertFailsInTime(reader, pausedAt);
+        assertThat(retrying(lock::count)).isZero();
     }
 
     @Test

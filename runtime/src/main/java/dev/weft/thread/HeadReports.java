@@ -29,8 +29,11 @@ final class HeadReports {
     /** No clock spans two members, so each hop counts as this long. */
     private static final int HOP_MILLIS = 3;
 
-    /** A report names this many of the head's callers, besides the origin. */
+    /** The second tracker is chosen to be apart from the origin and from this many of the head's nearest callers. */
     private static final int CALLERS = 16;
+
+    /** A report names this many. A head seldom returns further before a tracker's answer comes. */
+    private static final int NAMED_CALLERS = 3;
 
     /** A retraction that has had no ride for this long, or twice that, goes alone. */
     private static final long RETRACT_NANOS = 60_000 * Limits.MILLI;
@@ -138,7 +141,10 @@ final class HeadReports {
         LongList callers = callers(strand);
         Made made = new Made(++trail.count, trackers.first(strand.id), trackers.second(strand.id, self, callers));
         trail.made = made;
-        Report report = new Report(strand.id, made.number, callers.toLongArray());
+        Report report = new Report(
+                strand.id,
+                made.number,
+                callers.subList(1, Math.min(callers.size(), 1 + NAMED_CALLERS)).toLongArray());
         send(made.first, report);
         if (made.second != 0) {
             send(made.second, report);

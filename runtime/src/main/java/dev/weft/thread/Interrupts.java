@@ -11,6 +11,7 @@ import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Redirect;
 import dev.weft.thread.Message.Report;
 import dev.weft.thread.Message.Retract;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,36 +32,46 @@ import org.jspecify.annotations.Nullable;
  *       HeadReports report}. If there is no report, or the thread has left that member, it goes to the origin.
  *   <li>A member that the head will come back to keeps its copy, looks at it on that return before the next instruction,
  *       and sends another after the head. A copy that has reached the origin is therefore never lost.
- *   <li>Any of those members may be paused or cut off, so a sender that has no answer soon <em>searches</em>. It asks the
- *       origin and every candidate for a tracker. One that has a report, or gets one soon, sends copies to the whole
- *       chain in it, and tells the sender, which may be the only one that can reach the head.
+ *   <li>Any of those members may be paused or cut off, so a sender that has no answer soon <em>searches</em>, as far as
+ *       its {@link SearchPolicy} allows. It asks the origin and two candidates for a tracker, and then the other candidates.
+ *       One that has a report passes the copy on, and tells the sender, which may be the only one that can reach the head.
+ *       It does so again for each new report, since the head may be on the move.
+ *   <li>Whatever the policy says, a copy goes to the origin in the end.
  * </ul>
  */
 final class Interrupts {
-    private static final long SEARCH_AFTER_NANOS = 40 * Limits.MILLI;
+    private static final int ASKED_FIRST = 2;
+    private static final long WIDEN_AFTER_NANOS = 40 * Limits.MILLI;
+    private static final long LAST_RESORT_NANOS = 1_000 * Limits.MILLI;
 
-    /** TCP resends a lost last packet after 200 ms, but at once if a later one arrives. So a search is repeated. */
-    private static final long SEARCH_AGAIN_NANOS = 60 * Limits.MILLI;
-
-    /** A head that is on the move reports several times in this. */
-    private static final long KEEP_NANOS = 400 * Limits.MILLI;
+    /** A head that is on the move reports at least twice in this. */
+    private static final long KEEP_NANOS = 200 * Limits.MILLI;
 
     /** An interrupt of this member's that has not been acknowledged. */
     private static final class Sent {
         final Interrupt interrupt;
         final CompletableFuture<Void> done = new CompletableFuture<>();
-        Loop.@Nullable Timer nextSearch;
+        final long atNanos;
+        Stage stage = Stage.SENT;
+        Loop.@Nullable Timer nextStage;
 
-        /** From the first search on, the origin owes an answer. */
-        boolean searched;
-
-        Sent(Interrupt interrupt) {
+        Sent(Interrupt interrupt, long atNanos) {
             this.interrupt = interrupt;
+            this.atNanos = atNanos;
         }
     }
 
-    /** The member that made a report. */
-    private record Place(long member, Report report) {}
+    /** An unacknowledged interrupt passes through these in order. */
+    private enum Stage {
+        SENT,
+        SEARCHING,
+        SEARCHING_WIDELY,
+        /** The origin has been sent a copy to keep, and owes an answer. */
+        LEFT_TO_ORIGIN
+    }
+
+    /** The member that made a thread's report of that number. */
+    private record Place(long member, int number) {}
 
     private record Searches(long atNanos, List<Interrupt> interrupts) {}
 
@@ -73,6 +84,7 @@ final class Interrupts {
     private final Map<ThreadId, Strand> strands;
     private final Runnable onRaise;
     private final Trackers trackers;
+    private final SearchPolicy policy;
     private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
 
     /** As a tracker: each thread's newest report. */
@@ -92,6 +104,7 @@ final class Interrupts {
         this.strands = strands;
         this.onRaise = onRaise;
         this.trackers = new Trackers(view);
+        this.policy = new SearchPolicy(loop.nanoTime());
         this.reports = new HeadReports(self, loop, messenger, trackers);
         this.requests = new HeadRequests(self, loop, messenger, strands);
     }
@@ -104,7 +117,7 @@ final class Interrupts {
      * @param deps the sender's unsaved records, which the thread inherits
      */
     CompletableFuture<Void> send(ThreadId thread, Deps deps) {
-        Sent sent = new Sent(new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER));
+        Sent sent = new Sent(new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER), loop.nanoTime());
         if (view.isFenced(thread.origin())) {
             sent.done.complete(null);
             return sent.done;
@@ -112,7 +125,7 @@ final class Interrupts {
         unacknowledged.put(lastNumber, sent);
         if (!endsHere(sent.interrupt)) {
             messenger.send(trackers.first(thread), Lane.URGENT, sent.interrupt);
-            sent.nextSearch = loop.schedule(SEARCH_AFTER_NANOS, () -> search(sent));
+            sent.nextStage = loop.schedule(policy.waitNanos(), () -> search(sent));
         }
         return sent.done;
     }
@@ -128,15 +141,37 @@ final class Interrupts {
     }
 
     private void search(Sent sent) {
-        ThreadId thread = sent.interrupt.thread();
-        sent.nextSearch = sent.searched ? null : loop.schedule(SEARCH_AGAIN_NANOS, () -> search(sent));
-        if (!sent.searched) {
-            sent.searched = true;
-            messenger.expect(thread.origin(), 1);
+        sent.stage = Stage.SEARCHING;
+        sent.nextStage = loop.schedule(WIDEN_AFTER_NANOS, () -> searchWidely(sent));
+        // The copy that follows a redirect is paid for here too.
+        if (policy.allows(ASKED_FIRST + 2, false, loop.nanoTime())) {
+            ThreadId thread = sent.interrupt.thread();
+            LongList candidates = trackers.candidates(thread);
+            ask(LongList.of(thread.origin()), sent);
+            ask(candidates.subList(0, Math.min(ASKED_FIRST, candidates.size())), sent);
         }
-        messenger.send(thread.origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
+    }
+
+    private void searchWidely(Sent sent) {
+        sent.stage = Stage.SEARCHING_WIDELY;
+        sent.nextStage = loop.schedule(LAST_RESORT_NANOS, () -> leaveToOrigin(sent));
+        if (policy.allows(Trackers.CANDIDATES - ASKED_FIRST, true, loop.nanoTime())) {
+            LongList candidates = trackers.candidates(sent.interrupt.thread());
+            ask(candidates.subList(Math.min(ASKED_FIRST, candidates.size()), candidates.size()), sent);
+        }
+    }
+
+    private void ask(LongList members, Sent sent) {
         Interrupt copy = sent.interrupt.on(Leg.SEARCH);
-        trackers.candidates(thread).forEach((long candidate) -> messenger.send(candidate, Lane.URGENT, copy));
+        members.forEach((long member) -> messenger.send(member, Lane.URGENT, copy));
+    }
+
+    private void leaveToOrigin(Sent sent) {
+        sent.stage = Stage.LEFT_TO_ORIGIN;
+        sent.nextStage = null;
+        long origin = sent.interrupt.thread().origin();
+        messenger.expect(origin, 1);
+        messenger.send(origin, Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
     }
 
     void redirected(Redirect redirect) {
@@ -149,10 +184,12 @@ final class Interrupts {
     void acknowledged(long number) {
         Sent sent = unacknowledged.remove(number);
         if (sent != null) {
-            if (sent.nextSearch != null) {
-                sent.nextSearch.cancel();
+            if (sent.nextStage != null) {
+                sent.nextStage.cancel();
             }
-            if (sent.searched) {
+            if (sent.stage == Stage.SENT) {
+                policy.answeredIn(loop.nanoTime() - sent.atNanos);
+            } else if (sent.stage == Stage.LEFT_TO_ORIGIN) {
                 messenger.expect(sent.interrupt.thread().origin(), -1);
             }
             sent.done.complete(null);
@@ -171,19 +208,22 @@ final class Interrupts {
             messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
             return;
         }
+        Strand strand = strands.get(thread);
         if (interrupt.leg() == Leg.SEARCH) {
             keep(interrupt);
             if (place != null) {
-                spread(interrupt, place);
+                passOn(interrupt, place.member);
+                return;
+            }
+            // Heartbeats make the origin one more tracker, at no cost.
+            long heardAt = strand == null || strand.deadline == null ? 0 : strand.deadline.head;
+            if (heardAt != 0 && heardAt != self) {
+                messenger.send(heardAt, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+                return;
             }
         }
-        Strand strand = strands.get(thread);
         if (strand != null && strand.outcall != null) {
             chase(strand, interrupt);
-            if (strand.deadline != null && strand.deadline.head != 0 && strand.deadline.head != self) {
-                // Heartbeats make the origin one more tracker, at no cost.
-                messenger.send(strand.deadline.head, Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
-            }
         } else if (interrupt.leg() == Leg.TO_TRACKER || interrupt.leg() == Leg.TO_HEAD) {
             messenger.send(thread.origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
         }
@@ -261,15 +301,14 @@ final class Interrupts {
 
     void reported(long from, Report report) {
         Place older = places.get(report.thread());
-        if (older != null && older.report.number() - report.number() > 0) {
+        if (older != null && older.number - report.number() > 0) {
             return;
         }
-        Place place = new Place(from, report);
-        places.put(report.thread(), place);
+        places.put(report.thread(), new Place(from, report.number()));
         forgetOldSearches();
         Searches waiting = searches.get(report.thread());
         if (waiting != null) {
-            waiting.interrupts.forEach(interrupt -> spread(interrupt, place));
+            waiting.interrupts.forEach(interrupt -> spread(interrupt, from, report));
         }
     }
 
@@ -278,19 +317,21 @@ final class Interrupts {
         for (int i = 0; i < triples.length; i += 3) {
             long number = triples[i + 2];
             places.computeIfPresent(
-                    new ThreadId(triples[i], triples[i + 1]),
-                    (_, place) -> place.report.number() == number ? null : place);
+                    new ThreadId(triples[i], triples[i + 1]), (_, place) -> place.number == number ? null : place);
         }
     }
 
-    /** A head that has moved on since its report is at one of that chain's members, or in a call from one. */
-    private void spread(Interrupt interrupt, Place place) {
-        Interrupt copy = interrupt.on(Leg.TO_CHAIN);
-        messenger.send(place.member, Lane.URGENT, copy);
-        for (long caller : place.report.callers()) {
-            messenger.send(caller, Lane.URGENT, copy);
+    private void passOn(Interrupt interrupt, long member) {
+        messenger.send(member, Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+        messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), member));
+    }
+
+    /** A head that has moved on since its fresh report is with one of the nearest callers, or in a call from one. */
+    private void spread(Interrupt interrupt, long from, Report report) {
+        passOn(interrupt, from);
+        for (long caller : report.callers()) {
+            messenger.send(caller, Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
         }
-        messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), place.member));
     }
 
     private void keep(Interrupt interrupt) {

@@ -162,7 +162,7 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To a tracker: the head is with the sender, in a call from these members. A thread's numbers rise. */
+    /** To a tracker: the head is with the sender, and these are its nearest callers. A thread's numbers rise. */
     record Report(ThreadId thread, int number, long[] callers) implements Message {
         @Override
         public void write(Out out) {

@@ -5,11 +5,12 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -25,9 +26,6 @@ final class Constructors {
     private static final Pattern LOOKS_UP = Pattern.compile("(get|contains|compute).*");
 
     private static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
-
-    /** How many instructions a test for null may come after the read, as when it goes through a local variable. */
-    private static final int TEST_REACH = 4;
 
     private final Class<?> type;
     private final List<MethodModel> methods;
@@ -51,6 +49,21 @@ final class Constructors {
     boolean assignElsewhere(Field field) {
         return Stream.concat(all().filter(method -> !isBeside(method, field)), helpers().stream())
                 .anyMatch(method -> assigns(method, field));
+    }
+
+    /** Whether a method without parameters gives it a value, and only constructors lead to that method. */
+    boolean setUp(Field field) {
+        List<MethodModel> helpers = helpers();
+        List<MethodModel> usedLater = calledFrom(methods.stream()
+                .filter(method -> !ClassFiles.isConstructor(method) && !helpers.contains(method))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList());
+        return helpers.stream()
+                .anyMatch(method -> method.methodTypeSymbol().parameterCount() == 0
+                        && !method.flags().has(AccessFlag.PUBLIC)
+                        && !usedLater.contains(method)
+                        && assigns(method, field)
+                        && ClassFiles.code(method).stream().noneMatch(element -> reads(element, field)));
     }
 
     /** Whether all that they do with it is {@code this.field = parameter}. */
@@ -86,20 +99,39 @@ final class Constructors {
                 .anyMatch(method -> calls(method, field, FILLS));
     }
 
-    /** Whether some method tests the field for null or zero, and so expects to find it unset. */
+    /** Whether some method tests the field for null, and so expects to find it unset. */
     boolean isLazy(Field field) {
         for (MethodModel method : methods) {
-            List<CodeElement> code = ClassFiles.code(method);
-            for (int at = 0; at < code.size(); at++) {
-                if (reads(code.get(at), field)
-                        && code.subList(at + 1, Math.min(code.size(), at + 1 + TEST_REACH)).stream()
-                                .takeWhile(next -> !(next instanceof InvokeInstruction))
-                                .anyMatch(BranchInstruction.class::isInstance)) {
+            boolean inHand = false;
+            for (CodeElement element : ClassFiles.code(method)) {
+                Opcode opcode = element instanceof Instruction step ? step.opcode() : Opcode.NOP;
+                if (inHand && (opcode == Opcode.IFNULL || opcode == Opcode.IFNONNULL)) {
                     return true;
                 }
+                boolean onlyMoves = element instanceof LoadInstruction
+                        || element instanceof StoreInstruction
+                        || opcode == Opcode.DUP
+                        || opcode == Opcode.NOP;
+                inHand = reads(element, field) || (inHand && onlyMoves);
             }
         }
         return false;
+    }
+
+    /** Whether the field can be null or zero in a new object, or be given a value later. */
+    boolean mayLeaveUnset(Field field) {
+        return methods.stream()
+                .anyMatch(method -> ClassFiles.isConstructor(method)
+                        ? isBeside(method, field) && !assigns(method, field) && !delegates(method)
+                        : assigns(method, field));
+    }
+
+    private static boolean delegates(MethodModel constructor) {
+        return ClassFiles.code(constructor).stream()
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && call.name().equalsString(ConstantDescs.INIT_NAME)
+                        && call.owner()
+                                .equals(constructor.parent().orElseThrow().thisClass()));
     }
 
     /** Whether the class's methods that this code calls take a monitor, or assign a field that is saved. */

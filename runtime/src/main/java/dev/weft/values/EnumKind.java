@@ -17,6 +17,9 @@ final class EnumKind extends Kind {
 
     EnumKind(Class<?> type) {
         super(new Layout(Layout.Form.ENUM, type.getName()), IMMUTABLE);
+        if (Internals.isJdk(type)) {
+            IdentityHashes.fixJdkEnum(type);
+        }
         for (Object constant : type.getEnumConstants()) {
             constants.put(((Enum<?>) constant).name(), (Enum<?>) constant);
             Out head = new Out();

@@ -66,7 +66,8 @@ final class EvolvedKind extends Kind {
             for (String name : added.keySet()) {
                 Slot slot = Objects.requireNonNull(today.slots.get(name));
                 if (slot.field.equals(field)) {
-                    Optional.ofNullable(Initialisers.maybeOfAdded(constructors, field))
+                    Optional.ofNullable(
+                                    Initialisers.maybeOfAdded(constructors, field, layout.form() == Layout.Form.BODY))
                             .ifPresent(initialisers::add);
                 }
             }

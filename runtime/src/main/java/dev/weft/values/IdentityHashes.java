@@ -1,12 +1,12 @@
 package dev.weft.values;
 
-import java.math.RoundingMode;
 import java.time.DayOfWeek;
 import java.time.Month;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Currency;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,26 +25,16 @@ public final class IdentityHashes {
     /** The statics' objects that had been hashed before they were assigned. */
     private static final WeakIdentityMap<Boolean> LATE = new WeakIdentityMap<>();
 
+    private static final Slot ENUM_HASH = Slot.of(Enum.class, "hash");
+
     static {
         Object probe = new Object();
         if (System.identityHashCode(probe) != (header(probe) & HASH_BITS) >>> HASH_SHIFT) {
             throw new IllegalStateException("this JVM's object headers are not those of HotSpot 25");
         }
-        // The JDK is not woven, and its archived objects have a hash in their headers. Enum has a field for it as well.
-        Slot cached = Slot.of(Enum.class, "hash");
-        for (Enum<?>[] constants : List.<Enum<?>[]>of(
-                DayOfWeek.values(),
-                Month.values(),
-                ChronoUnit.values(),
-                TimeUnit.values(),
-                RoundingMode.values(),
-                Thread.State.values())) {
-            for (Enum<?> constant : constants) {
-                if (cached.bits(constant) == 0) {
-                    cached.setBits(constant, hashOf(constant.name()));
-                }
-            }
-        }
+        // These also reach an application that never names them, or are soon hashed by the JDK.
+        Stream.of(DayOfWeek.class, Month.class, ChronoUnit.class, ChronoField.class, TimeUnit.class, Thread.State.class)
+                .forEach(IdentityHashes::fixJdkEnum);
     }
 
     private IdentityHashes() {}
@@ -55,6 +45,15 @@ public final class IdentityHashes {
     /** The constant's constructor has begun. */
     public static void fixEnum(Enum<?> constant) {
         give(constant, hashOf(constant.name()));
+    }
+
+    /** The JDK is not woven, and its archived objects have a hash in their headers. But Enum asks a field first. */
+    public static void fixJdkEnum(Class<?> type) {
+        for (Object constant : type.getEnumConstants()) {
+            if (ENUM_HASH.bits(constant) == 0) {
+                ENUM_HASH.setBits(constant, hashOf(((Enum<?>) constant).name()));
+            }
+        }
     }
 
     /** The class has just been defined. */

@@ -1,6 +1,5 @@
 package dev.weft.values;
 
-import dev.weft.Shared;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.CodeElement;
@@ -43,7 +42,7 @@ final class Initialisers {
     private static final String LOMBOK_DEFAULT = "$default$";
 
     /** Null if the field may start as null or zero. Throws if only a constructor could give it its value. */
-    static @Nullable Consumer<Node> maybeOfAdded(Constructors constructors, Field field) {
+    static @Nullable Consumer<Node> maybeOfAdded(Constructors constructors, Field field, boolean isBody) {
         if (field.getDeclaringClass().isRecord()) {
             return maybeOfComponent(constructors, field);
         }
@@ -56,7 +55,9 @@ final class Initialisers {
         if (statement == null && Modifier.isTransient(field.getModifiers())) {
             return null;
         }
-        if (statement == null && constructors.onlyPassOn(field) && !needsArgument(constructors, field)) {
+        if (statement == null
+                && constructors.onlyPassOn(field)
+                && (constructors.assigning(field).isEmpty() || (!isBody && constructors.mayLeaveUnset(field)))) {
             return null;
         }
         if (statement == null || constructors.assignElsewhere(field) || constructors.fill(field)) {
@@ -64,17 +65,10 @@ final class Initialisers {
                     + " runs for a saved object. Give it an initialiser that does all the work, or a constructor"
                     + " without arguments that assigns its default");
         }
-        if (makesLambda(statement)
-                || (field.getDeclaringClass().isAnnotationPresent(Shared.class)
-                        && constructors.callsItself(statement))) {
+        if (makesLambda(statement) || (isBody && constructors.callsItself(statement))) {
             throw cannotRunAlone(field, null);
         }
         return assignment(new Slot(field), define(statement, field));
-    }
-
-    /** Nothing else could ever set such a field. */
-    private static boolean needsArgument(Constructors constructors, Field field) {
-        return !constructors.assigning(field).isEmpty() && ClassFiles.isEffectivelyFinal(field);
     }
 
     /** Null if the field has no initialiser that can run again. */

@@ -71,9 +71,8 @@ final class KeptHashes implements Quirk {
             }
         }
         boolean storesOwnHash = !use.byIdentity()
-                && Internals.fields(type).stream()
-                        .anyMatch(field -> field.getType() == int.class
-                                && HashUse.HASH_NAME.matcher(field.getName()).find());
+                && !Refusals.isAny(type, Map.class, Iterable.class)
+                && Internals.fields(type).stream().anyMatch(field -> field.getType() == int.class);
         return storesOwnHash
                 ? new KeptHashes(
                         value -> HASHED_FIELDS.get(type).stream()

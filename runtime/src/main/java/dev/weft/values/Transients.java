@@ -41,7 +41,8 @@ final class Transients {
             }
             if (constructors.fill(field) && (initialiser != null || !constructors.isLazy(field))) {
                 lost.add(new Lost(new Slot(field), true));
-            } else if (initialiser == null && isOnlySetAtBirth(constructors, field, needsArguments)) {
+            } else if ((initialiser == null && isOnlySetAtBirth(constructors, field, needsArguments))
+                    || (constructors.setUp(field) && !constructors.isLazy(field))) {
                 lost.add(new Lost(new Slot(field), false));
             }
         }
@@ -52,7 +53,7 @@ final class Transients {
         boolean direct =
                 !constructors.assigning(field).isEmpty() && (needsArguments || !constructors.onlyPassOn(field));
         return field.getType().isPrimitive()
-                ? direct && ClassFiles.isEffectivelyFinal(field)
+                ? direct && !constructors.mayLeaveUnset(field)
                 : (direct || constructors.assignElsewhere(field)) && !constructors.isLazy(field);
     }
 

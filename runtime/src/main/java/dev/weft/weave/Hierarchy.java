@@ -13,6 +13,7 @@ import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +22,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +64,11 @@ final class Hierarchy implements ClassHierarchyResolver {
     /** Finds the shared classes, so that their ancestors are known even if those load first. Returns their names. */
     List<String> scan(ClassPath classPath) {
         List<String> shared = new ArrayList<>();
+        Map<String, String> superclasses = new TreeMap<>();
         for (String name : classPath.names()) {
             byte[] bytes = Objects.requireNonNull(classPath.read(name));
             String text = new String(bytes, StandardCharsets.ISO_8859_1);
+            maybeSuperclass(bytes).ifPresent(parent -> superclasses.put(name, parent));
             if (text.contains(RENAMED)) {
                 formerNames.put(Names.dotted(name), formerNames(ClassFile.of().parse(bytes)));
             }
@@ -73,7 +78,28 @@ final class Hierarchy implements ClassHierarchyResolver {
                 shared.add(name);
             }
         }
+        for (int known = 0; known < shared.size(); known++) {
+            String parent = shared.get(known);
+            superclasses.forEach((name, superclass) -> {
+                if (superclass.equals(parent) && !shared.contains(name)) {
+                    shared.add(name);
+                }
+            });
+        }
         return shared;
+    }
+
+    /** A file that is no class is refused when it is loaded, if it ever is. */
+    private static Optional<String> maybeSuperclass(byte[] bytes) {
+        try {
+            return ClassFile.of()
+                    .parse(bytes)
+                    .superclass()
+                    .map(ClassEntry::asInternalName)
+                    .filter(name -> !name.startsWith("java/"));
+        } catch (IllegalArgumentException e) {
+            return Optional.empty();
+        }
     }
 
     /** Tells the codec of the renamed classes that the scan has found. */

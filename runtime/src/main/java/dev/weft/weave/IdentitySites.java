@@ -8,6 +8,8 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.FieldRefEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -57,7 +59,29 @@ final class IdentitySites {
         for (PoolEntry entry : model.constantPool()) {
             if (entry instanceof ClassEntry type && type.name().equalsString("java/util/Currency")) {
                 IdentityHashes.fixCurrencies();
+            } else if (entry instanceof MemberRefEntry member && givesOwnType(member)) {
+                fixIfEnum(member.owner().asInternalName());
             }
+        }
+    }
+
+    /** As a JDK enum's constants, {@code values} and {@code valueOf} do. */
+    private static boolean givesOwnType(MemberRefEntry member) {
+        String owner = member.owner().asInternalName();
+        return owner.startsWith("java/")
+                && (member instanceof FieldRefEntry
+                        || member.name().stringValue().startsWith("value"))
+                && member.type().stringValue().endsWith("L" + owner + ";");
+    }
+
+    private static void fixIfEnum(String name) {
+        try {
+            Class<?> type = Class.forName(Names.dotted(name), false, ClassLoader.getPlatformClassLoader());
+            if (type.isEnum()) {
+                IdentityHashes.fixJdkEnum(type);
+            }
+        } catch (ClassNotFoundException _) {
+            // Whoever uses the class is told.
         }
     }
 

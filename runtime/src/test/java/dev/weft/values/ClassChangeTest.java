@@ -79,7 +79,7 @@ class ClassChangeTest {
                 int kept = 0; long none; int limit = kept > 3 ? kept * 2 : 1; String label = "n" + limit;
                 final List<String> log = new ArrayList<>(List.of("a")); double[] rates = {1.5};
                 private final Lock lock = new ReentrantLock(); private final Condition ready = lock.newCondition();
-                String given; Body(String given) { this.given = given; throw new AssertionError(); }""";
+                String given; Body(String given) { throw new AssertionError(); }""";
         assertThat(opened(
                         "int kept = 7;",
                         after,
@@ -93,8 +93,13 @@ class ClassChangeTest {
         assertThat(opened("", "final int a; Body() { a = 5; } Body(int a) { this.a = a; }", "a"))
                 .isEqualTo("5");
         assertThat(opened("", "int a = 1; Body() { a = 5; }", "a")).isEqualTo("5");
+        String part = "static class N { int a; N(int a) { this.a = a; } %s } N n;";
+        assertThat(opened("static class N {} N n = new N();", part.formatted("N() {}"), "n.a"))
+                .isEqualTo("0");
+        refused("static class N {} N n = new N();", part.formatted("")).hasMessageContaining("Body$N.a");
         for (String members : List.of(
                 "final String a; Body(String a) { this.a = a; }",
+                "int a; Body() { this(5); } Body(int a) { this.a = a; } void set(int a) { this.a = a; }",
                 "int a; Body(String name) { a = name.length(); }",
                 "int a; Body() { int local = 4; a = local + 1; }",
                 "int a; Body() { setUp(); } void setUp() { a = 5; }",

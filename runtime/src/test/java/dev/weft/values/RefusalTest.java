@@ -127,6 +127,18 @@ class RefusalTest {
         }
     }
 
+    static final class SetUp {
+        transient int limit = 1;
+
+        SetUp() {
+            setUp();
+        }
+
+        private void setUp() {
+            limit = 5;
+        }
+    }
+
     @SuppressWarnings("serial")
     static final class ReadsMore implements Serializable {
         transient int extra;
@@ -138,7 +150,7 @@ class RefusalTest {
 
     @Test
     void aTransientFieldThatNoCopyWouldGetBackIsRefusedBeforeItIsSaved() {
-        for (Object value : List.of(new Indexed("Hull"), new Derived("Hull"), new ReadsMore())) {
+        for (Object value : List.of(new Indexed("Hull"), new Derived("Hull"), new SetUp(), new ReadsMore())) {
             String name = value.getClass().getName();
             assertThatThrownBy(() -> codecs.saveHolding(value))
                     .isInstanceOf(RefusedError.class)

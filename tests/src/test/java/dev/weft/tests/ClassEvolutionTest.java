@@ -94,7 +94,8 @@ class ClassEvolutionTest {
             """;
 
     private static final String MOVED = """
-            ANNOTATION @Shared static class MOVED implements Runnable {
+            @Shared static class Base {}
+            ANNOTATION static class MOVED extends Base implements Runnable {
                 enum Kind { ONE }
                 record Visit(Kind kind, MOVED owner) {}
                 final List<Visit> visits = new ArrayList<>();

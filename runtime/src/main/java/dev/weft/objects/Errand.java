@@ -130,11 +130,13 @@ final class Errand {
         Run run = new Run(task, this);
         CURRENT.set(run);
         List<TaskGroup> outerGroups = TaskGroup.join(groups);
-        try (AutoCloseable _ = () -> end(run, outer, outerGroups)) {
+        try {
             if (unclaimed != 0 && Hooks.frameIn(giver) == null) {
                 enter(run);
             }
             return work.run();
+        } finally {
+            end(run, outer, outerGroups); // it may throw the very error that is under way, which cannot suppress itself
         }
     }
 

@@ -36,6 +36,7 @@ final class Outsiders {
         Frame frame = space.threads.frame();
         if (frame != null && frame.isVisiting() && (via == null || !Parts.isClaimed(via))) {
             space.threads.checkpoint();
+            Hooks.woke(); // a dead thread has saved nothing, and the checkpoint does not say so
         }
     }
 }

@@ -249,6 +249,11 @@ public final class ThreadRuntime implements Threads {
         } finally {
             comeBack(strand, visit.cell);
         }
+        // A task that has died has saved nothing, so it must not end normally.
+        Death death = strand.death;
+        if (death != null && !death.thrown) {
+            throw strand.failure(death);
+        }
     }
 
     private void comeBack(Strand strand, @Nullable Cell from) {

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One seed's depot. Some holds come and go, with other calls beside them, and the last meets a node's crash. */
@@ -63,6 +64,12 @@ final class Case {
     private LogicalThread<Boolean> slowCall;
     private boolean swapped;
 
+    /**
+     * The tokens of calls that have failed. Their tasks may still add them, and their undoing may fail other threads, so no
+     * more holds or calls follow.
+     */
+    private int inDoubt;
+
     private List<Call> lastCalls = List.of();
 
     private record Call(Change change, LogicalThread<Boolean> thread) {}
@@ -103,6 +110,10 @@ final class Case {
         for (int holds = random.nextInt(3); holds > 0; holds--) {
             hold(false);
             end(random.nextBoolean());
+            if (inDoubt != 0) {
+                holder = null;
+                return;
+            }
         }
         hold(ending == Ending.DIES);
         if (ending == Ending.RELEASES || ending == Ending.IS_REFUSED) {
@@ -232,6 +243,7 @@ final class Case {
         } catch (ExecutionException e) {
             story.add("  it threw " + e.getCause());
             require(undone && isFailure(e.getCause(), false), "a call got an error with no cause for one");
+            inDoubt |= 1 << slowChanges.getLast().token();
             rule.race(List.of(), List.of(), List.of(slowChanges.getLast()), true);
             check();
         }
@@ -328,6 +340,7 @@ final class Case {
                 story.add("  " + call.change + " threw " + e.getCause());
                 require(undone && isFailure(e.getCause(), held.isEmpty()), "a call got an error with no cause for one");
                 failed.add(call.change);
+                inDoubt |= 1 << call.change.token();
             }
         }
         rule.race(held, made, failed, undone);
@@ -362,7 +375,7 @@ final class Case {
         if (!released || random.nextInt(4) == 0) {
             check();
         }
-        if (swapped) {
+        if (swapped && inDoubt == 0) {
             swapped = false;
             publish(0);
             publish(2);
@@ -400,20 +413,20 @@ final class Case {
 
     /** These calls are spread over the moment of the crash. */
     void startLastCalls(int overMillis) {
-        if (random.nextInt(3) == 0) {
+        if (inDoubt == 0 && random.nextInt(3) == 0) {
             lastCalls = startCalls(overMillis);
         }
     }
 
     void afterTheCrash() throws Exception {
         story.add("a node crashes");
-        boolean undone = ending == Ending.DIES || ending == Ending.LOSES_ITS_NODE;
+        boolean undone = holder != null && (ending == Ending.DIES || ending == Ending.LOSES_ITS_NODE);
         join(List.of(), lastCalls, undone);
         if (undone) {
             requireHolderGets(ThreadFailedError.class);
             afterTheHold(false);
         }
-        if (ending != Ending.LOSES_ITS_NODE && random.nextBoolean()) {
+        if (inDoubt == 0 && ending != Ending.LOSES_ITS_NODE && random.nextBoolean()) {
             callBeside(add(pick(List.of(Route.values()))));
         }
     }
@@ -422,10 +435,16 @@ final class Case {
         List<Integer> state = retrying(depot::state);
         story.add("found " + show(state));
         require(
-                rule.allowed().contains(state),
+                rule.allowed().stream().map(this::certain).anyMatch(certain(state)::equals),
                 "the rule allows only "
                         + rule.allowed().stream().map(Case::show).toList());
         rule.found(state);
+    }
+
+    private List<Integer> certain(List<Integer> state) {
+        return IntStream.range(0, state.size())
+                .mapToObj(field -> state.get(field) & (field < Change.CONTAINERS ? ~inDoubt : -1))
+                .toList();
     }
 
     private static String show(List<Integer> state) {

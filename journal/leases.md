@@ -43,6 +43,20 @@ of which 100 are the gap between epochs.
 Taking out the lease wait fails three of the fake-clock tests. Taking out a restarted controller's assumption that it
 has just granted everybody fails one.
 
+## Fewer renewals
+
+An idle member sent 12 renewals a second and got 12 grants. It now asks every 500 ms, which halves both, and the controllers' work with
+them. Its timer is set for 250 ms as before, and put off once all is answered, so a lost answer is still repeated as soon and costs no
+extra wake-up. The silence that evicts grew by the same 250 ms, so a member still outlasts a pause of 2.5 s.
+
+| option | why not |
+| --- | --- |
+| Ask only a majority | The third controller would call the member silent, and one more would then evict it |
+| Ask one controller, which gathers the others' grants in batches | It would leave 2 renewals a second, but puts a relay and its failover inside the lease. At 400 nodes it saves 3,200 packets a second, about 1% of those at `peak` |
+| Renew once for each machine | A node that is paused alone must lose its own lease, and the relay's pause would cost all four theirs |
+
+So a controller's work still grows with the cluster: two renewals a second for each member, and one message to each for an epoch.
+
 ## A lease that has been given up
 
 A member evicted for a broken link hears of it at once and stops, but the barrier still waited 2.75 s from its last grant.

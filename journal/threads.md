@@ -16,14 +16,10 @@ other.
 
 ## One barrier for every death
 
-A thread can also die with no eviction: an operator kills it, a shard cannot be served, a write that it saw is lost.
-Chasing its parts with an echo of messages needs a case for each member that dies during the chase. Asking the controllers
-to list the thread, and reusing the eviction's barrier, needs none. It costs a cluster-wide round for each batch of such
-deaths.
-
-That fed on itself once. A failover took over 3 s on cold nodes, so calls to its shards began to fail, each asking for a new
-fence and holding up its member's report. The barrier that the shards waited for did not finish for 26 s. The simulation
-never showed it; `weft check` at 2,000 plans/s did. A death that no view shows now waits for the next barrier.
+A thread can also die with no eviction: an operator kills it, a shard cannot be served, a write that it saw is lost. At first the
+controllers listed each such thread, and the eviction's barrier was reused. That fed on itself. A failover took over 3 s on cold
+nodes, so calls to its shards began to fail, each asking for a new fence, and the barrier that the shards waited for did not finish
+for 26 s. The simulation never showed it; `weft check` at 2,000 plans/s did. [Fencing](fencing.md) has what replaced it.
 
 ## Overload is measured in time
 

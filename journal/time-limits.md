@@ -13,108 +13,48 @@ What remains is a shortage of cores. In those seconds the compiler threads took 
 
 ## Failure errors
 
-Each wait had its own limit: 3 s to find an owner, 4 s for a save, none for a cold node's queue. After a power cut they
-added up to 7.5 s. A caller cannot put one limit on every call, since only the callee knows whether it waits for the
-application. Having callees report on every long call would tax the ordinary path, so only calls that are delayed, or made
-in the seconds after a fault, are timed.
+**Problem.** Each wait has its own limit: 3 s to find an owner, 4 s for a save, none for a cold node's queue. After a power cut they
+added up to 7.5 s. A caller cannot put one limit on every call, since only the head knows whether it waits for the application.
 
-The first version took any wait that was not for a save, for service or for a turn to be the application's. Calls to one
-object then took up to 10.6 s and returned. It now asks for evidence that application code runs.
+### Timing calls only after a sign of trouble
 
-An independent check saw 6.8 s under short pauses. A node that thawed just as it was evicted got one more grant, so the
-barrier waited a further 2.75 s, and the next pause struck the threads that were still queued.
+The first design taxed no ordinary call. A caller timed its calls for some seconds after any sign of a fault, and the head lifted the
+limit on evidence that application code ran. Callers also watched their callees' silence, and told origins of their doubts. It took
+four classes and four messages, and each gap that the simulation or an outside check found added a case:
 
-## Short pauses, again and again
+| gap | how it showed | what it taught |
+| --- | --- | --- |
+| A call that left before the first sign was not timed, and each brief thaw restarted its callee's silence | 31 of 10,000 seeds with repeated pauses | time must run from the call's start |
+| A callee lifted its caller's deadline when it called on, and then froze | errors after 5.2 to 5.9 s | the origin must keep the time |
+| A node froze, its caller was killed 1.9 s later, and the controllers could not evict | 5.7 s; 18 of 300 seeds of `chain_lost_in_turn` | the origin must know the chain |
+| Waits for a lease, a loan or a call's last saves gave no sign; under packet loss, five steps in two seconds passed for a loop | 6 of 100,000 seeds | evidence must be of progress, not of trouble |
+| A member without a lease waited only 2 s for its callees | healthy calls failed in 8 of 12 seeds of `short_lapse` | a lapse is no death |
+| Overload gives the same signs, and was no excuse within 10 s of an eviction | 226 plans failed as held up on 400 nodes with no fault | load must always excuse |
+| Threads behind one lock each waited 3 s in turn for a shard | 9.4 s with two nodes out | the wait must count from the fault |
 
-The simulation timed only threads with a frame on a lost process, from the latest fault. With repeated pauses added, and
-probes timed from their start, 31 of 10,000 seeds failed; in some of them the probe had also counted a wait in `Weft.start`.
-There were three real causes.
+Above 32 members it also had to do without its broadcasts and close probing, so small clusters did not test what large ones ran.
 
-| cause | fix |
-| --- | --- |
-| A call that left before the first sign of trouble was not timed, and each brief thaw restarted its callee's 4 s of silence | at the first sign, calls of the last 1.5 s are timed too |
-| A callee held a call for want of an owner or a save, which its caller could not see | the callee tells it |
-| A call within a node was never timed: 3 s for its shard, then 4 s for its save | it is timed like any other |
-
-The first two left 21 late probes in 20,000 seeds, and the third none. Timing all outstanding calls at the first sign was
-weighed and not built: a call that has slept for 3 s would fail at a pause of 1 s. Asking about every call that lasts a
-second would about double the messages at `peak`.
-
-An outside check then saw chains of calls fail after 5.2 to 5.9 s. A callee lifted its caller's deadline when it called on,
-so the only deadline lay with a member in between, which could freeze or lose power. The deadline now stays with the first
-caller until the head shows progress. Watching each visit on its own member was tried on paper: a chain that comes back
-through a member that the chase had skipped would have had nobody to vouch for it. A flag that travels with the head has no
-such gap. The price is that a chain which faults hold up for 4 s in all now fails, though each hop might have got through.
-
-Seed 65480 was blamed on silence being counted in running time, but pauses did count. The thawed caller read bytes that
-its callee had sent before it died, and took them for a sign of life.
-
-Deadlines could also fail healthy calls: those that waited for another thread's busy constructor, those in a long ready
-queue, and those whose reply had arrived. A queue is now an excuse, but not for a call that a fault has already delayed or
-on a node that has just joined, or the 7.5 s after a power cut would be back.
-
-## Waits that gave no sign
-
-With chains among the probes, 6 of 100,000 seeds had one that took over 5 s. Lowering the limit to 4.5 s in a scratch copy
-showed the last three causes below, which would have been rarer.
-
-| cause | fix |
-| --- | --- |
-| A callee that could send but not hear kept probing, and its caller took that for life | a frame counts only if it acknowledges something |
-| A pause of under 1.25 s ends before a caller's probe is overdue, and several add up | the node says that it was paused |
-| A thread waited for its own member's lease before its call left | that is a sign |
-| Under packet loss, five steps in two seconds passed for a loop in the application | steps count only if they are close together |
-| A call returned in time, and then waited 4 s more for its saves | that wait is part of every call, not only of a timed one |
-| A write to an object on loan waited unseen for its primary | that is a sign |
-
-The first version sent the notice of a pause even without a lease. That restarted the callers' 4 s of silence, and 2 of
-300,000 seeds had a late error. Holding back the vouching as well failed sleeping threads, so only the notice waits for the
-lease. One more seed had a caller that gave up its incarnation 0.1 s before it would have reported its dead callee.
-
-Looking back 2 s instead of 1.5 s then failed the differential suite's deep recursions on a busy machine. A chain that keeps
-calling always has a call of just that age, and a stall of 1.8 s left it 0.16 s of margin in one trace. Such a call now gets up
-to 0.5 s more. Two earlier guesses were real gaps but not shown to be the cause: unwinding counted as no progress, and a
-head that was away at each tick was never vouched for.
-
-Overload alone also failed threads: five plans, with `peak` at 4,500 a second on four cores. Evidence of queueing was kept
-by each member, and a chain that queued a little at each of 15 hops never had enough on one. Letting an overloaded member
-vouch at once would cost several messages a hop, just when there is no time for them. Instead each member adds up the time
-for which it has been told of overload, which costs one message a tick.
-
-## A chain that loses two nodes in turn
-
-Only a node's caller knows that it is in a chain. An outside check saw an error after 5.7 s: a node froze, its caller was killed
-1.9 s later, and the controllers evicted neither in time. The origin's wait had begun again with the second fault.
+### Heartbeats to the origin
 
 | option | verdict |
 | --- | --- |
-| Tell the origin the footprint of every call that lasts 0.5 s | It closes every case, but about doubles the messages at `peak` |
-| Time and chase all calls to a silent callee | Several messages a thread, also when the silence is overload |
-| The caller tells the origin of a silence after 1 s, and takes that back | Built. It costs nothing while callees answer, and fails no thread that a healthy caller would keep |
+| The origin sends a probe down each old call's chain once a second | One rule covers everything, but at `peak` it is 240,000 messages a second |
+| The head reports once when it parks, and takes that back when it moves | Two packets for most plans, and state that can go stale |
+| Each member reports all its heads to each origin once a second | Built. It keeps no state between reports. With 400 nodes and two clients it is at most 800 messages a second |
 
-A caller can be lost before it tells, so calls older than 4 s also give up after 3.25 s of silence: the 0.75 s before a probe, and
-a lease. In the scenario `chain_lost_in_turn`, 18 of 300 seeds were late before, and 0 of 600 after.
+The trackers of interrupts get reports too, but at other nodes and only once for each place, so the two could not be shared.
 
-This replaced a rule that a member without a lease waits only 2 s. Such a member sends no probes, and a large cluster's links are
-quiet for 1.5 s, so a lapse of 0.5 s failed healthy calls: in 8 of 12 seeds of `short_lapse`, and in 0 of 24 without the rule.
+What each rule gains, by taking it out: without the origin's watch on the chain, 18 of 200 seeds of `chain_lost_in_turn` are late.
+Without the rule for long outages, all 100 seeds of `two_out` are. With both, none was in 600 and 200. In a profile of 8 nodes with
+9,000 live threads, heartbeats were about 1.5% of the samples. They cost in proportion to the parked threads, even when nothing moves.
 
-Three gaps remain. Each needs a second fault in the chain, and controllers that cannot evict.
+Our one wrong guess was to stop watching a chain's members 2 s after a heartbeat last named them. The head may by then be waiting for
+the very member that is lost, and goes unreported for up to 4 s. 2 of 5,000 random seeds were late.
 
-| case | late, in variants of that scenario |
-| --- | --- |
-| The caller is frozen again and again, and never runs for the second that it needs to notice | 12 of 600 seeds; the slowest 6.6 s |
-| Above 32 members the caller notices only after 1.8 s, and the patience stays 4 s | 1 of 200 seeds at 36 nodes; 5.2 s |
-| Three nodes of a chain are lost, each within a second of its callee | not tried |
-
-A caller could close the first by doubting all its callees whenever it thaws. But then one stall of a whole machine would have
-thousands of threads fail unless their doubts were withdrawn within a second or two, so it was not built.
-
-## A callback that passed for a reply
-
-A call that is due is spared if its reply has come and its thread only waits for its turn. In seed 78517 of 100,000 at 5494a6d, the
-head had come back to the origin in a callback, and was woken 19 µs before the deadline's tick. That passed for a reply, so the
-call lost its deadline and had no error after 5 s. The check now also asks that the call itself has its reply, and with
-that all 100,000 seeds passed.
+**What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether
+packets are lost or a core is full, and only the members' own ticks can tell. We chose to spare threads: while any member with an origin's
+threads is busy, that origin's clock stands, and its errors depend on evictions. In a large cluster near its limit that is most of the
+time. On idle members, a chain whose every hop takes over 100 ms, or a loop whose every save takes over 0.5 s, fails as held up.
 
 ## A complaint from the past
 

@@ -1,0 +1,47 @@
+# Fencing without a cluster-wide wait for each thread
+
+**Problem.** 400 nodes ran on 100 machines of two cores, at 4,000 plans a second. One machine's power cut and another's pause
+failed 53,000 plans, delayed errors by up to 31 s, made 189 epochs and evicted two healthy nodes. Three rules fed each other:
+
+- Every death was listed by the controllers, even one that no eviction caused, and raised a fence that every member had to report.
+- Only the newest fence could become stable, so each new one restarted the barrier that the lost shards waited for.
+- A member could report only once its peers had answered for its dead threads. So the barrier needed a time limit, and had to guess
+  whom to evict. Each such eviction killed thousands of threads, whose unwinding and retries slowed the next member.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Longer limits, and members naming the peers that they wait for | The earlier design; see [scale](scale.md#after-the-third-round). It chose better victims, but a busy member was still evicted |
+| Refuse a renewal to a member that has not reported, and end the barrier one lease later | Not built. A member that is passed over comes back with loans and stuck threads that the view never showed, so it would have to give up its incarnation. That is eviction for being busy again |
+| Make the report depend on nothing but the member's own loop | Built. A member that can renew can report, so the ordinary lease already bounds the barrier |
+| Count a thread that is parked in the runtime as stopped, since its handlers are skipped | Not built. Library code such as `FutureTask` can swallow the error, and the application's next statements then run |
+| The origin asks each member of the chain | Not built. Its question can overtake a call that is in flight, which needs timed tombstones, and all the work falls on the client |
+| An echo down the chain, behind the calls on the same links | Built. We had once feared a case for each member that dies during it. There is one: the barrier answers for whatever is behind an evicted member |
+
+The echo orders members as the footprint first names them. A first sketch let a member answer the first one that asked only after
+its own callees had. Two members that find the death at once, with a callback between them, then wait for each other for ever.
+
+A first sketch of the barrier let an earlier fence end once a second lost member's lease was over. That member may have had an object
+of the first one's shard on loan, whose holder runs on elsewhere until the second eviction. So an unreported member joins the two fences.
+Both faults were found on paper. `EchoModelTest` was written with the echo, before the runtime used it, and found nothing in 100,000
+orders. It does not model loans or stuck threads; the simulation does.
+
+**The price.** A monitor that was on the lost node is given out once the frames inside it have stopped. Frames further out, on members
+that are told later, may still be in their handlers. In one process they would be too. To wait for them a report would have to wait
+for peers again.
+
+## Measured
+
+| | before | after |
+| --- | --- | --- |
+| `slow_member`: 40 nodes wait for one that reads no thread's messages | it is evicted, and the barrier ends within 15 s | it stays, and each barrier ends within 4 s |
+| epochs for a thread that fails without an eviction | two, shared with others in the same 500 ms | none |
+
+On one shared machine, 24 nodes ran `peak` at 1,500 a second on 6 or 12 cores that other work also used, at load averages of 66 to 72.
+Four nodes were paused together for 8 s. In three runs no other member was evicted, and the barrier ended 0.7 to 1.5 s after the last
+eviction. The slowest error took 4.3 s on 12 cores, and 5.5 and 6.4 s on 6.
+
+We guessed that the client's unwinding was too costly. In the run on 12 cores its carrier ran for 0.33 s to fail 5,400 threads, or 60 µs
+each, and waited 1.1 s for a core. So nothing was changed there. That run also showed the four nodes going in four epochs over 0.2 s,
+each of which restarted every member's search for the dead. A machine's silent members now go together.

@@ -25,8 +25,8 @@ public interface StateDiff {
     }
 
     /**
-     * The fields that lead to one of the objects, or did so in the saved state. Those in {@code asSaved} count only as
-     * they were saved. If it is not known which objects were saved, the {@code suspects} count too.
+     * The fields that lead to one of the objects, or did so in the saved state if none does now. Those in {@code asSaved}
+     * count only as they were saved. If it is not known which objects were saved, the {@code suspects} count too.
      */
     default long fieldsWith(Collection<Object> objects, long asSaved, long suspects) {
         return 0;

@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Hashtable;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -436,10 +435,9 @@ public final class Hooks {
                 : null;
     }
 
-    /** These maps hold a lock while they call back. */
-    @SuppressWarnings("JdkObsolete")
+    /** This map holds a lock while it calls back, which an undoing would need. */
     public static @Nullable Frame updatingEntry(@Nullable Object map) {
-        return map instanceof ConcurrentHashMap || map instanceof Hashtable ? beginUpdate(map, false) : null;
+        return map instanceof ConcurrentHashMap ? beginUpdate(map, false) : null;
     }
 
     private static @Nullable Frame beginUpdate(@Nullable Object container, boolean tears) {

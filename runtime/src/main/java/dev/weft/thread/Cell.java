@@ -200,6 +200,10 @@ final class Cell {
     }
 
     void deactivate(Strand strand) {
+        Frame frame = strand.frame;
+        if (frame != null && frame.cell == this && !frame.paused && frame.log == null && !frame.isInHold()) {
+            setUnsaved(frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
+        }
         if (strand.previousActive == null) {
             active = strand.nextActive;
         } else {

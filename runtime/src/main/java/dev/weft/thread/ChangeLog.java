@@ -17,26 +17,36 @@ final class ChangeLog {
     private @Nullable Set<Object> targets;
     private @Nullable Object latest;
     private boolean incomplete;
+    private boolean hasPart;
     private long assigned;
 
-    /** Null stands for an object that is not known. Returns whether the log did not have it. */
-    synchronized boolean add(@Nullable Object target) {
+    /** Null stands for an object that is not known. */
+    synchronized void add(@Nullable Object target) {
         if (target == null || (targets != null && targets.size() >= MOST_TARGETS)) {
             incomplete = true;
-            return false;
+            return;
         }
         if (target == latest) {
-            return false;
+            return;
         }
         if (targets == null) {
             targets = Collections.newSetFromMap(new IdentityHashMap<>(4));
         }
         latest = target;
-        return targets.add(target);
+        targets.add(target);
     }
 
     synchronized boolean has(Object target) {
         return target == latest || (targets != null && targets.contains(target));
+    }
+
+    synchronized void foundPart() {
+        hasPart = true;
+    }
+
+    /** Whether one of the objects is already known to be in the state. */
+    synchronized boolean hasPart() {
+        return hasPart;
     }
 
     synchronized void assign(long fields) {
@@ -69,6 +79,7 @@ final class ChangeLog {
         targets = null;
         latest = null;
         incomplete = false;
+        hasPart = false;
         assigned = 0;
     }
 }

@@ -50,16 +50,21 @@ final class Changes {
 
     /** The fields that the holder and its tasks have changed, with all that share a part with them. */
     long ofHolder() {
+        return diff.sharing(byHolder());
+    }
+
+    /** Only the fields themselves. */
+    long byHolder() {
         ChangeLog log = hold == null ? null : hold.log;
         if (hold == null || log == null) {
-            return diff.sharing(marks);
+            return marks;
         }
         hold.changed |= log.assigned() | diff.fieldsWith(log.targets(), 0, marks) | (log.isIncomplete() ? marks : 0);
         long underWay = 0;
         for (Frame frame : frames) {
             underWay |= frame.isInHold() ? frame.owed | underWay(frame) : 0;
         }
-        return diff.sharing(hold.changed | underWay);
+        return hold.changed | hold.uncompared | underWay;
     }
 
     /** The frame's changes, with those of every call that has changed one of the same fields. */
@@ -134,7 +139,7 @@ final class Changes {
         return 0;
     }
 
-    /** The holder need not be watched once no call has a change left. Follows {@link #ofHolder}. */
+    /** The holder need not be watched once no call has a change left. Follows {@link #byHolder}. */
     void stopWatchingHolderUnless(boolean needed) {
         if (hold != null && !needed) {
             hold.log = null;

@@ -15,6 +15,9 @@ final class SharedHold {
     /** The fields that the holder is known to have changed. For the cell's saver. */
     long changed;
 
+    /** The fields that the holder had marked when its log began, and that count as changed until they are compared. */
+    volatile long uncompared;
+
     /** By bit number: the last value that a call gave each field, which the holder may since have overwritten. */
     private final Map<Integer, @Nullable Object> values = new HashMap<>();
 

@@ -102,14 +102,14 @@ final class UnlockedWrites {
     void calling(Strand strand) {
         Frame frame = strand.frame;
         if (frame != null && !frame.paused) {
-            pause(frame, frame.fresh() != 0);
+            pause(frame);
         }
     }
 
-    /** Takes the monitor of the frame's own object. If nobody has it, the frame's changes become part of the hold. */
+    /** Takes the monitor of the frame's own object. A refused release must not undo what the frame wrote before. */
     void enterOwn(Frame frame) {
         try {
-            pause(frame, false);
+            calling(frame.strand);
             site.monitors.enter(frame.strand, frame.cell);
         } finally {
             resumed(frame.strand);
@@ -117,14 +117,14 @@ final class UnlockedWrites {
     }
 
     /** A frame with only old marks has seldom changed anything, so it leaves its save to the next holder, if any. */
-    private void pause(Frame frame, boolean savesNow) {
+    private void pause(Frame frame) {
         Cell cell = frame.cell;
         if (frame.log == null && frame.update == null && (cell.holder == frame.strand || frame.touched() == 0)) {
             frame.paused = true;
             return;
         }
         boolean saved = frame.isInHold();
-        if (!saved && !Updates.isMidway(frame) && (savesNow || cell.holder != null)) {
+        if (!saved && !Updates.isMidway(frame) && (frame.fresh() != 0 || cell.holder != null)) {
             save(frame);
             saved = true;
         }
@@ -165,6 +165,12 @@ final class UnlockedWrites {
         Frame frame = strand.frame;
         if (frame != null && !Updates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
+            if (frame.unsaved && strand.death == null) {
+                try (var _ = site.loop.lock()) {
+                    frame.cell.setUnsaved(frame, frame.owed != 0);
+                }
+            }
+            entered(frame);
         }
     }
 
@@ -243,7 +249,7 @@ final class UnlockedWrites {
         /** Whether all that the call has changed lies outside the state. */
         private boolean onlyRead(Strand saver, Cell cell, byte[] last) {
             ChangeLog log = frame.log;
-            if (log == null || log.assigned() != 0 || log.isIncomplete() || frame.owed != 0) {
+            if (log == null || log.assigned() != 0 || log.isIncomplete() || log.hasPart() || frame.owed != 0) {
                 return false;
             }
             Snapshots.freezeReferences(saver, cell);
@@ -281,7 +287,7 @@ final class UnlockedWrites {
                 cover(own.frames());
                 return last;
             }
-            long contested = changes.ofHolder() & own.fields();
+            long contested = changes.byHolder() & own.fields();
             byte[] state;
             if (contested == 0 && !own.buildsOnHolder()) {
                 Updates.requireWhole(cell, changes.diff, own.all());

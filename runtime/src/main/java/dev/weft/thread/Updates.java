@@ -3,10 +3,8 @@ package dev.weft.thread;
 import dev.weft.RefusedError;
 import dev.weft.model.StateDiff;
 import java.util.ArrayList;
-import java.util.Hashtable;
 import java.util.List;
 import java.util.Objects;
-import java.util.Vector;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +64,7 @@ final class Updates {
 
     private static boolean locksItsContainer(Frame frame) {
         return frame.strand != frame.cell.saver
-                && containers(frame, false).stream().anyMatch(Updates::isLockedByReaders);
-    }
-
-    @SuppressWarnings("JdkObsolete")
-    private static boolean isLockedByReaders(Object container) {
-        return container instanceof BlockingQueue || container instanceof Vector || container instanceof Hashtable;
+                && containers(frame, false).stream().anyMatch(BlockingQueue.class::isInstance);
     }
 
     /** Whether the frame must put off its own saves. */

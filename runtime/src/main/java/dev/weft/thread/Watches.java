@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
-import dev.weft.model.StateDiff;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * having changed all that it has marked, so a watch only ever spares a whole save.
  */
 final class Watches {
+    private static final int LARGE_BYTES = 64 * 1024;
+
     private final Loop loop;
     private final Application app;
 
@@ -49,7 +50,8 @@ final class Watches {
         }
         ChangeLog log = logOf(frame);
         if (target != null && log != null && log == frame.log && !log.has(target) && isSavedPart(frame, target)) {
-            watchHolder(frame);
+            watchHolder(frame, frame.touched());
+            log.foundPart();
         }
         // A snapshot empties the log, so the report must come after the last one that precedes the change.
         do {
@@ -81,7 +83,7 @@ final class Watches {
         }
         ChangeLog log = logOf(frame);
         if (log != null && log == frame.log && (!app.isPlain(value) || (fields & frame.read & held(frame.cell)) != 0)) {
-            watchHolder(frame);
+            watchHolder(frame, frame.touched() | fields);
         }
         do {
             log = logOf(frame);
@@ -126,7 +128,11 @@ final class Watches {
     private boolean isSavedPart(Frame frame, Object target) {
         SharedHold hold = frame.cell.sharedHold;
         byte[] state = frame.cell.state();
-        return (hold == null || hold.log == null) && state != null && app.wasPart(frame.body(), state, target);
+        return !isKnown(hold, frame.touched()) && state != null && app.wasPart(frame.body(), state, target);
+    }
+
+    private static boolean isKnown(@Nullable SharedHold hold, long fields) {
+        return hold != null && hold.log != null && (hold.uncompared & fields) == 0;
     }
 
     private long held(Cell cell) {
@@ -144,20 +150,20 @@ final class Watches {
         }
     }
 
-    /** For a call that is about to change the state. If this is skipped or fails, the holder's marks count. */
-    private void watchHolder(Frame frame) {
+    /** For a call that is about to change some of these fields. If this is skipped or fails, the holder's marks count. */
+    private void watchHolder(Frame frame, long fields) {
         Strand strand = frame.strand;
         Cell cell = frame.cell;
         SharedHold hold = holdOf(cell);
-        if (hold == null || hold.log != null || strand.death != null || !cell.maySave(frame)) {
+        if (hold == null || isKnown(hold, fields) || strand.death != null || !cell.maySave(frame)) {
             return;
         }
         try {
             strand.await(() -> Snapshots.claim(strand, cell));
             try {
                 Snapshots.freeze(strand, cell);
-                if (hold == cell.sharedHold && hold.log == null && !Updates.anyLocksItsContainer(cell)) {
-                    compareAndWatch(frame, hold);
+                if (hold == cell.sharedHold && !Updates.anyLocksItsContainer(cell)) {
+                    compareAndWatch(frame, hold, fields);
                 }
             } finally {
                 Snapshots.finish(cell);
@@ -167,15 +173,18 @@ final class Watches {
         }
     }
 
-    private void compareAndWatch(Frame frame, SharedHold hold) {
+    /** In a large state it compares only those fields, so one that shares a part with them stays the holder's. */
+    private void compareAndWatch(Frame frame, SharedHold hold, long fields) {
         Cell cell = frame.cell;
-        long unknown = held(cell) & ~hold.changed;
-        if (unknown != 0) {
-            StateDiff diff = app.compare(frame.body(), Objects.requireNonNull(cell.state()));
-            hold.changed |= diff.differing(unknown);
+        byte[] state = Objects.requireNonNull(cell.state());
+        long unknown = (hold.log == null ? held(cell) : hold.uncompared) & ~hold.changed;
+        long compared = state.length < LARGE_BYTES ? unknown : unknown & fields;
+        if (compared != 0) {
+            hold.changed |= app.compare(frame.body(), state).differing(compared);
         }
+        hold.uncompared = unknown & ~compared;
         try (var _ = loop.lock()) {
-            hold.log = new ChangeLog();
+            hold.log = hold.log != null ? hold.log : new ChangeLog();
             for (Frame other = cell.frames; other != null; other = other.next) {
                 if (other.isInHold() && other == other.strand.frame && !other.paused) {
                     begin(other);

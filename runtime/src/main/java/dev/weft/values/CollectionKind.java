@@ -4,12 +4,14 @@ import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -76,7 +78,12 @@ class CollectionKind extends Kind {
         if (first != null) {
             parts.add(first.get(ownerOfFirst(value)));
         }
-        if (value instanceof Map<?, ?> map) {
+        if (value instanceof Properties properties) {
+            // Only its iterator takes no lock.
+            for (var entry : properties.entrySet()) {
+                Collections.addAll(parts, entry.getKey(), entry.getValue());
+            }
+        } else if (value instanceof Map<?, ?> map) {
             map.forEach((key, mapped) -> {
                 parts.add(key);
                 parts.add(mapped);

@@ -10,11 +10,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +38,13 @@ final class FieldState implements StateDiff {
     private @Nullable Object saved;
 
     private List<Object> savedObjects = List.of();
+    private @Nullable List<Object> live;
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
 
-    /** For each live part, the fields that led to it when it was saved. Filled with {@link #groups}. */
-    private final IdentityHashMap<Object, Long> fieldsThen = new IdentityHashMap<>();
+    /** Each field's mutable objects, live and in the second body. Listed when they are first needed. */
+    private final Map<BodyField, List<Object>> partsNow = new HashMap<>();
 
-    /** Each is the fields that one part is or was in. Null until the parts are listed. */
-    private @Nullable Set<Long> groups;
+    private final Map<BodyField, List<Object>> partsThen = new HashMap<>();
 
     FieldState(Kinds kinds, List<BodyField> all, Object body, byte[] state, Runnable beforeSave) {
         this.beforeSave = beforeSave;
@@ -83,14 +84,27 @@ final class FieldState implements StateDiff {
         GraphWriter writer = new GraphWriter(kinds, out, ValueCodec.MAX_STATE_BYTES, new Object[] {saved});
         writer.writeBody(saved, kind);
         byte[] written = out.toBytes();
-        kinds.references.enrol(body, written, roster == null ? null : inLiveTerms(writer.objects(), roster.objects()));
+        kinds.references.enrol(body, written, roster == null ? null : inLiveTerms(writer.objects()));
         return written;
     }
 
-    private Roster inLiveTerms(List<Object> written, List<Object> live) {
-        number();
+    /** Puts each saved copy's live twin in its place. Most are at the two ends, in their old order. */
+    private Roster inLiveTerms(List<Object> written) {
         List<Object> objects = new ArrayList<>(written);
-        objects.replaceAll(object -> numbers.containsKey(object) ? live.get(numbers.get(object)) : object);
+        int first = 1;
+        int end = objects.size();
+        int savedEnd = savedObjects.size();
+        for (; first < Math.min(end, savedEnd) && objects.get(first) == savedObjects.get(first); first++) {
+            objects.set(first, live().get(first));
+        }
+        for (; Math.min(end, savedEnd) > first && objects.get(end - 1) == savedObjects.get(savedEnd - 1); end--) {
+            objects.set(end - 1, live().get(--savedEnd));
+        }
+        IdentityHashMap<Object, Object> rest = new IdentityHashMap<>();
+        for (int i = first; i < savedEnd; i++) {
+            rest.put(savedObjects.get(i), live().get(i));
+        }
+        objects.subList(first, end).replaceAll(object -> rest.getOrDefault(object, object));
         return () -> objects;
     }
 
@@ -116,14 +130,54 @@ final class FieldState implements StateDiff {
         if (fields == 0 || kind.references.length < 2) {
             return fields;
         }
+        Set<Object> parts = identitySet(List.of());
         long closure = fields;
-        for (long known = 0; known != closure; ) {
-            known = closure;
-            for (long group : groups()) {
-                closure |= (group & closure) != 0 ? group : 0;
+        for (long listed = 0; listed != closure; ) {
+            for (BodyField field : all) {
+                if (field.isIn(closure & ~listed)) {
+                    parts.addAll(now(field));
+                    parts.addAll(then(field));
+                }
+            }
+            listed = closure;
+            addTwins(parts);
+            for (BodyField field : all) {
+                if (!field.isIn(listed) && (containsAny(parts, now(field)) || containsAny(parts, then(field)))) {
+                    closure |= field.bit;
+                }
             }
         }
         return closure;
+    }
+
+    /** A live part and its saved copy are one, so a part that has moved from one field to another is in both. */
+    private void addTwins(Set<Object> parts) {
+        List<Object> live = live();
+        for (int i = 1; i < live.size(); i++) {
+            if (parts.contains(live.get(i)) || parts.contains(savedObjects.get(i))) {
+                parts.add(live.get(i));
+                parts.add(savedObjects.get(i));
+            }
+        }
+    }
+
+    private static boolean containsAny(Set<Object> set, List<Object> objects) {
+        return !set.isEmpty() && objects.stream().anyMatch(set::contains);
+    }
+
+    private List<Object> now(BodyField field) {
+        return partsNow.computeIfAbsent(field, _ -> partsOf(field.slot.get(body)));
+    }
+
+    private List<Object> then(BodyField field) {
+        return partsThen.computeIfAbsent(field, _ -> partsOf(field.slot.get(saved())));
+    }
+
+    private List<Object> live() {
+        if (live == null) {
+            live = roster == null ? List.of() : roster.objects();
+        }
+        return live;
     }
 
     @Override
@@ -132,46 +186,59 @@ final class FieldState implements StateDiff {
             return 0;
         }
         Set<Object> wanted = identitySet(objects);
+        Set<Object> missing = identitySet(objects);
         long fields = 0;
         for (BodyField field : all) {
-            if (field.slot.isReference() && !field.isIn(asSaved) && leadsTo(field.slot.get(body), wanted)) {
-                fields |= field.bit;
+            if (field.slot.isReference() && !field.isIn(asSaved)) {
+                List<Object> found = find(field.slot.get(body), wanted);
+                found.forEach(missing::remove);
+                fields |= found.isEmpty() ? 0 : field.bit;
             }
+        }
+        // For one that is still in the state, sharing gives the fields that it has left.
+        if (missing.isEmpty()) {
+            return fields;
         }
         if (roster == null) {
             return fields | suspects;
         }
-        List<Object> then = roster.objects();
-        if (!leadsTo(then.subList(1, then.size()).toArray(), wanted)) {
-            return fields;
-        }
-        groups();
+        return leadsToAny(live().subList(1, live().size()).toArray(), missing)
+                ? fields | formerFieldsWith(missing)
+                : fields;
+    }
+
+    private long formerFieldsWith(Set<Object> objects) {
+        saved();
+        number();
+        long fields = 0;
         for (BodyField field : all) {
-            if (!field.isIn(fields)) {
-                Object[] parts = fieldsThen.keySet().stream()
-                        .filter(part -> field.isIn(fieldsThen.getOrDefault(part, 0L)))
-                        .toArray();
-                fields |= leadsTo(parts, wanted) ? field.bit : 0;
-            }
+            Object[] parts = then(field).stream()
+                    .map(numbers::get)
+                    .filter(Objects::nonNull)
+                    .map(live()::get)
+                    .toArray();
+            fields |= leadsToAny(parts, objects) ? field.bit : 0;
         }
         return fields;
     }
 
     @Override
     public boolean leadsToAny(@Nullable Object value, Collection<Object> objects) {
-        return !objects.isEmpty() && leadsTo(value, identitySet(objects));
+        return !objects.isEmpty() && !find(value, identitySet(objects)).isEmpty();
     }
 
     /** It goes into the JDK's collections too, since an iterator or an entry changes what lies inside one. */
-    private boolean leadsTo(@Nullable Object root, Set<Object> wanted) {
-        boolean[] found = {false};
+    private List<Object> find(@Nullable Object root, Set<Object> wanted) {
+        List<Object> found = new ArrayList<>();
         Reachable.walk(root, value -> {
-            found[0] |= wanted.contains(value);
-            return !found[0]
+            if (wanted.contains(value)) {
+                found.add(value);
+            }
+            return found.size() < wanted.size()
                     && !(value instanceof Enum || value instanceof LogicalThread)
                     && kinds.references.refOf(value) == null;
         });
-        return found[0];
+        return found;
     }
 
     private static Set<Object> identitySet(Collection<Object> objects) {
@@ -183,37 +250,6 @@ final class FieldState implements StateDiff {
     @Override
     public List<Object> partsOf(@Nullable Object value) {
         return image(value).objects().stream().filter(this::isMutable).toList();
-    }
-
-    private Set<Long> groups() {
-        if (groups != null) {
-            return groups;
-        }
-        Object saved = saved();
-        IdentityHashMap<Object, Long> fieldsNow = new IdentityHashMap<>();
-        IdentityHashMap<Object, Long> copies = new IdentityHashMap<>();
-        for (BodyField field : all) {
-            if (field.slot.isReference()) {
-                list(field, body, fieldsNow);
-                list(field, saved, copies);
-            }
-        }
-        List<Object> live = roster == null ? List.of() : roster.objects();
-        for (int i = 1; i < live.size(); i++) {
-            Long fields = copies.get(savedObjects.get(i));
-            if (fields != null) {
-                fieldsThen.put(live.get(i), fields);
-            }
-        }
-        Set<Long> found = new HashSet<>(copies.values());
-        // A part that has moved from one field to another is in both.
-        fieldsNow.forEach((part, fields) -> found.add(fields | fieldsThen.getOrDefault(part, 0L)));
-        groups = found;
-        return found;
-    }
-
-    private void list(BodyField field, Object owner, Map<Object, Long> parts) {
-        partsOf(field.slot.get(owner)).forEach(part -> parts.merge(part, field.bit, (some, more) -> some | more));
     }
 
     /** See {@link Values#restore}. */

@@ -116,7 +116,7 @@ final class HashTables {
         private static final Slot LOAD_FACTOR = Slot.of(Hashtable.class, "loadFactor");
 
         Legacy(String name) {
-            super(name, TRAITS);
+            super(name, SETTLES);
         }
 
         /** In reverse, since a new entry goes to the front of its bucket. */

@@ -7,6 +7,7 @@ import dev.weft.wire.In;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -38,7 +39,12 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The JDK's collections and maps, but for the wrappers, which are written field by field. */
+/**
+ * The JDK's collections and maps, but for the wrappers, which are written field by field.
+ *
+ * <p>A thread that a snapshot has stopped may hold a collection's own monitor. So one that locks itself is read without
+ * that, and an undoing replaces it instead of filling it again.
+ */
 @SuppressWarnings({"JdkObsolete", "unchecked", "rawtypes"})
 final class JdkCollections {
     private static final int KEYED = REFILLABLE | SETTLES;
@@ -50,8 +56,8 @@ final class JdkCollections {
             case "ArrayList" -> new CollectionKind(name, REFILLABLE, ArrayList::new);
             case "LinkedList" -> new CollectionKind(name, REFILLABLE, LinkedList::new);
             case "ArrayDeque" -> new CollectionKind(name, REFILLABLE, ArrayDeque::new);
-            case "Vector" -> new CollectionKind(name, REFILLABLE, Vector::new);
-            case "Stack" -> new CollectionKind(name, REFILLABLE, Stack::new);
+            case "Vector" -> vectors(name, Vector::new);
+            case "Stack" -> vectors(name, Stack::new);
             case "IdentityHashMap" ->
                 new CollectionKind(name, REFILLABLE) {
                     @Override
@@ -70,7 +76,7 @@ final class JdkCollections {
             case "LinkedHashMap" -> linkedHashMaps(name);
             case "HashMap", "HashSet", "Hashtable", "concurrent.ConcurrentHashMap" -> HashTables.kind(name);
             case "Properties" ->
-                new CollectionKind(name, KEYED, Properties::new, Slot.of(Properties.class, "defaults"));
+                new CollectionKind(name, SETTLES, Properties::new, Slot.of(Properties.class, "defaults"));
             case "TreeMap" -> sorted(TreeMap.class, TreeMap::new);
             case "TreeSet" -> sortedSets(TreeSet.class, TreeMap.class, TreeSet::new);
             case "PriorityQueue" -> sorted(PriorityQueue.class, PriorityQueue::new);
@@ -150,15 +156,57 @@ final class JdkCollections {
     private static Kind arrayQueues(String name) {
         Slot items = Slot.of(ArrayBlockingQueue.class, "items");
         Slot lock = Slot.of(ArrayBlockingQueue.class, "lock");
-        return configured(
-                name,
-                REFILLABLE,
-                (queue, writer) -> {
-                    int capacity = Array.getLength(items.require(queue));
-                    writer.countQueuePlaces(capacity);
-                    writer.out.varint(capacity).bool(((ReentrantLock) lock.require(queue)).isFair());
-                },
-                (head, reader) -> new ArrayBlockingQueue<>(reader.queueCapacity(head.count()), head.bool()));
+        return new CollectionKind(name, REFILLABLE) {
+            @Override
+            @Nullable
+            Object[] write(Object queue, GraphWriter writer) {
+                int capacity = Array.getLength(items.require(queue));
+                writer.countQueuePlaces(capacity);
+                ReentrantLock held = barge(queue);
+                try {
+                    writer.out.varint(capacity).bool(held.isFair());
+                    return super.write(queue, writer);
+                } finally {
+                    held.unlock();
+                }
+            }
+
+            @Override
+            Object create(In head, int parts, GraphReader reader) {
+                return new ArrayBlockingQueue<>(reader.queueCapacity(head.count()), head.bool());
+            }
+
+            @Override
+            void settle(Node node) {
+                ReentrantLock held = barge(node.value);
+                try {
+                    super.settle(node);
+                } finally {
+                    held.unlock();
+                }
+            }
+
+            /** A fair lock would otherwise go first to a waiter that the snapshot has stopped. */
+            private ReentrantLock barge(Object queue) {
+                ReentrantLock own = (ReentrantLock) lock.require(queue);
+                while (!own.tryLock()) {
+                    Thread.yield();
+                }
+                return own;
+            }
+        };
+    }
+
+    private static Kind vectors(String name, Supplier<Object> empty) {
+        Slot elements = Slot.of(Vector.class, "elementData");
+        Slot count = Slot.of(Vector.class, "elementCount");
+        return new CollectionKind(name, 0, empty) {
+            @Override
+            @Nullable
+            Object[] write(Object vector, GraphWriter writer) {
+                return Arrays.copyOf((Object[]) elements.require(vector), (int) count.bits(vector), Object[].class);
+            }
+        };
     }
 
     private static Kind enumMaps(String name) {

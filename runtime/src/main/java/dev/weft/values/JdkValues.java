@@ -18,12 +18,14 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Currency;
 import java.util.Date;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers, names and other JDK classes that have no parts. */
@@ -96,12 +98,7 @@ final class JdkValues {
                         StringBuilder::new,
                         JdkValues::writeChars,
                         (v, in) -> v.replace(0, v.length(), Text.read(in)));
-            case "java.lang.StringBuffer" ->
-                mutable(
-                        name,
-                        StringBuffer::new,
-                        JdkValues::writeChars,
-                        (v, in) -> v.replace(0, v.length(), Text.read(in)));
+            case "java.lang.StringBuffer" -> stringBuffers(name);
             case "java.util.BitSet" ->
                 mutable(
                         name,
@@ -202,6 +199,23 @@ final class JdkValues {
     private static Out write(BigInteger value, GraphWriter writer) {
         writer.need(value.bitLength() / 8);
         return writer.out.bytes(value.toByteArray());
+    }
+
+    /** Read without its monitor, and never refilled; see {@link JdkCollections}. */
+    private static Kind stringBuffers(String name) {
+        List<Slot> slots = Stream.of("value", "coder", "count")
+                .map(field -> Slot.of(StringBuffer.class, field))
+                .toList();
+        return JdkKind.<StringBuffer>object(
+                name,
+                0,
+                JdkKind.headOnly((buffer, writer) -> {
+                    StringBuilder view = new StringBuilder(0);
+                    slots.forEach(slot -> slot.copy(buffer, view));
+                    writeChars(view, writer);
+                }),
+                (head, parts, reader) -> new StringBuffer(),
+                (buffer, node) -> buffer.append(Text.read(node.head)));
     }
 
     private static void writeChars(CharSequence chars, GraphWriter writer) {

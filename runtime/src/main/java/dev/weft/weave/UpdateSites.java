@@ -57,7 +57,7 @@ final class UpdateSites {
             // One that waits for its turn is not midway, and a snapshot must not wait for it.
             return call.typeSymbol().parameterCount() < 2 ? "updatingHeap" : null;
         }
-        return OF_MAPS.contains(name) && owner.matches(".*(Map|Hashtable)") ? "updatingEntry" : null;
+        return OF_MAPS.contains(name) && owner.endsWith("Map") ? "updatingEntry" : null;
     }
 
     void before(int index) {

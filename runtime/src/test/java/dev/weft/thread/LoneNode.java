@@ -162,6 +162,7 @@ final class LoneNode implements AutoCloseable {
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
+            case "edit" -> null;
             case "wasPart" -> arguments[2] == arguments[0];
             case "isConstant" -> constant;
             case "restore" -> {

@@ -26,10 +26,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.Vector;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -760,5 +763,88 @@ class BesideAHolderTest {
         assertThat(pool.free()).isOne();
         Faults.kill(pool.node());
         assertThat(retrying(pool::free)).isEqualTo(5);
+    }
+
+    @Shared
+    @SuppressWarnings("JdkObsolete")
+    static class Legacy {
+        private final Vector<String> vector = new Vector<>();
+        private final Properties properties = new Properties();
+        private final StringBuffer buffer = new StringBuffer();
+        private final BlockingQueue<Integer> fair = new ArrayBlockingQueue<>(1, true);
+        private int count;
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        void stayInTheirMonitors(String gate) {
+            synchronized (vector) {
+                synchronized (properties) {
+                    synchronized (buffer) {
+                        vector.add("a");
+                        properties.put("b", "c");
+                        buffer.append("d");
+                        Gates.stopAt(gate);
+                    }
+                }
+            }
+        }
+
+        int take() throws InterruptedException {
+            return fair.take();
+        }
+
+        void put(int number) throws InterruptedException {
+            fair.put(number);
+        }
+
+        void countAroundARefusal() {
+            count++;
+            try {
+                synchronized (this) {
+                    count += 10;
+                    spoiler = new ThreadLocal<>();
+                }
+            } catch (RefusedError _) {
+                count += 100;
+            }
+        }
+
+        void await(String gate) throws InterruptedException {
+            Gates.named(gate + " reached").await();
+        }
+
+        void open(String gate) {
+            Gates.outcome(gate + " open").complete("");
+        }
+
+        synchronized int count() {
+            return ++count;
+        }
+
+        synchronized String show() {
+            return "" + vector + properties + buffer + fair + count;
+        }
+    }
+
+    @Test
+    void aSaveNeedsNoLockThatAStoppedThreadHas() throws Exception {
+        Legacy legacy = Weft.get(Legacy.class, tag);
+        LogicalThread<?> stayer = Weft.start(() -> {
+            legacy.stayInTheirMonitors(tag);
+            return null;
+        });
+        legacy.await(tag);
+        assertThat(Weft.start(legacy::count).join(EVENTUALLY)).isOne();
+        legacy.open(tag);
+        stayer.join(EVENTUALLY);
+        for (int i = 0; i < 20; i++) {
+            LogicalThread<Integer> taker = Weft.start(legacy::take);
+            Thread.sleep(5);
+            legacy.put(i);
+            assertThat(taker.join(EVENTUALLY)).isEqualTo(i);
+        }
+        legacy.countAroundARefusal();
+        assertThat(legacy.show()).isEqualTo("[a]{b=c}d[]102");
     }
 }

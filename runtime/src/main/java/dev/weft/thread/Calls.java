@@ -214,8 +214,7 @@ final class Calls {
                 strand.incoming = null;
                 site.queueReports.waited(strand.id, route.sinceNanos - strand.calledNanos);
             }
-            return (call.op().isForShard() || site.causality.mayVisit(strand, call.ref(), strand.caller))
-                    && route.find();
+            return (call.op().isForShard() || site.causality.mayVisit(strand, call.ref())) && route.find();
         });
         return route;
     }

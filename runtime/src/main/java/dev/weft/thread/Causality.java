@@ -21,12 +21,12 @@ final class Causality {
     }
 
     /**
-     * A step: done once a visitor from that peer may go into the object. A hot object would pass whatever it depends on
+     * A step: done once a visitor may go into the object. A hot object would pass whatever it depends on
      * to most of the cluster's threads, and one stalled node would then stall them all. So its visitors first wait for
      * their dependencies.
      */
-    boolean mayVisit(Strand strand, Ref ref, long peer) {
-        if (strand.deps.isEmpty() || !canSpareAWait(strand, peer)) {
+    boolean mayVisit(Strand strand, Ref ref) {
+        if (strand.deps.isEmpty() || !canSpareAWait(strand)) {
             strand.vigil = null;
             return true;
         }
@@ -42,7 +42,8 @@ final class Causality {
         Ledger ledger = site.ledger;
         strand.deps = strand.deps.filter(ledger.unsaved);
         if (!strand.deps.isEmpty()
-                && canSpareAWait(strand, caller)
+                && canSpareAWait(strand)
+                && (strand.vigil != null || !site.notices.isInBurst(caller))
                 && !strand.footprint.holdsAnyOn(caller)
                 && !strand.deps.any((shard, _) -> !site.serves(shard))) {
             return settle(strand);
@@ -56,11 +57,11 @@ final class Causality {
      * Nobody waits by choice while others may queue behind it, inside an object that could give it more to wait for, or
      * where a notice costs no packet of its own.
      */
-    private boolean canSpareAWait(Strand strand, long peer) {
+    private boolean canSpareAWait(Strand strand) {
         return strand.contended == 0
                 && strand.held == null
                 && strand.frame == null
-                && (strand.vigil != null || !site.notices.isBusy(peer));
+                && (strand.vigil != null || !site.notices.shareLinks());
     }
 
     boolean isHot(int shard, Ref ref) {
@@ -76,12 +77,13 @@ final class Causality {
         if (cell.exposed && cell.unstamped != null && !site.loans.isStamped(strand, cell.unstamped)) {
             return false;
         }
-        if (strand.deps == cell.seen && !cell.repairing && (!cell.exposed || cell.seen.isEmpty())) {
+        Deps there = cell.seen.union(cell.lent);
+        if (strand.deps == there && there == cell.seen && !cell.repairing && (!cell.exposed || there.isEmpty())) {
             return true;
         }
         Ledger ledger = site.ledger;
         boolean busyWithIt = cell.saver == strand || cell.maker == strand;
-        Deps both = strand.deps.union(cell.seen).filter(ledger.unsaved);
+        Deps both = strand.deps.union(there).filter(ledger.unsaved);
         if (strand.activeIn == cell || busyWithIt) {
             share(strand, cell, both);
         }
@@ -94,26 +96,27 @@ final class Causality {
             return cell.sleep(strand);
         }
         Deps awaited = cell.exposed || both.size() > MAX_DEPS ? both : doubtful;
-        if (!ledger.decided(strand, awaited)) {
+        if (!ledger.decided(strand, awaited, cell.exposed ? Need.URGENT : Need.PATIENT)) {
             return false;
         }
         share(strand, cell, both);
         return true;
     }
 
-    /** A constant object passes nothing on but through its monitor and its existence, so a mere visitor gives it nothing. */
+    /** A thread that has neither the monitor nor any mark has left nothing in the object, but may yet while it runs. */
     private static void share(Strand strand, Cell cell, Deps both) {
         strand.deps = both;
-        if (!cell.constant || cell.holder == strand || cell.maker == strand || cell.saver == strand) {
+        if (cell.holder == strand || cell.maker == strand || cell.saver == strand || cell.touchedBy(strand) != 0) {
             cell.seen = both;
+        }
+        if (strand.activeIn == cell) {
+            cell.lent = both;
         }
     }
 
     /** As {@link #meet}, for a strand that is on its way out. */
     static void part(Strand strand, Cell cell) {
-        if (strand.deps != cell.seen) {
-            share(strand, cell, strand.deps.union(cell.seen));
-        }
+        share(strand, cell, strand.deps.union(cell.seen).union(cell.lent));
     }
 
     /** A step: done once everything that the strand has seen is saved. */
@@ -129,7 +132,8 @@ final class Causality {
 
     boolean hasNothingOpen(Strand strand, Cell cell) {
         try (var _ = site.loop.lock()) {
-            return cell.unstamped == null && !strand.deps.union(cell.seen).any(site.ledger.unsaved);
+            return cell.unstamped == null
+                    && !strand.deps.union(cell.seen).union(cell.lent).any(site.ledger.unsaved);
         }
     }
 
@@ -192,6 +196,10 @@ final class Causality {
 
     /** If the cell has seen a lost record: fails the threads that saw it too, and undoes the void versions. */
     private void repair(Cell cell) {
+        if (cell.lent.any(site.ledger.lost)) {
+            cell.seen = cell.seen.union(cell.lent);
+            cell.lent = cell.lent.filter((shard, stamp) -> !site.ledger.lost.keeps(shard, stamp));
+        }
         if (cell.repairing || !cell.seen.any(site.ledger.lost)) {
             return;
         }

@@ -51,8 +51,11 @@ final class Cell {
     @Nullable
     History history;
 
-    /** See {@link Causality}, which also sets the next field. */
+    /** See {@link Causality}. */
     Deps seen;
+
+    /** The dependencies of the threads that may be running in the object, and so may be writing it. */
+    Deps lent = Deps.NONE;
 
     /** Void versions are being undone, and nobody may enter. */
     boolean repairing;
@@ -192,6 +195,7 @@ final class Cell {
     }
 
     void activate(Strand strand) {
+        lent = lent.union(strand.deps);
         strand.nextActive = active;
         if (active != null) {
             active.previousActive = strand;
@@ -214,6 +218,9 @@ final class Cell {
         }
         strand.previousActive = null;
         strand.nextActive = null;
+        if (active == null) {
+            lent = Deps.NONE;
+        }
     }
 
     /** The fields that the strand may have changed and not saved. */

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * and remember.
  */
 final class Ledger {
-    /** A notice that has not come by now is late. This is far above a save's usual time, even on full machines. */
-    static final long LATE_NANOS = 150 * Limits.MILLI;
+    /**
+     * A notice that has not come by now is given up. Links lose nothing, so only a fault makes it worth asking. Under load
+     * the questions would make the next notices later still.
+     */
+    static final long LATE_NANOS = 1_500 * Limits.MILLI;
 
     /** Why a strand waits for records, which decides how soon their primaries are asked. */
     enum Need {
@@ -259,16 +262,23 @@ final class Ledger {
         }
     }
 
-    /** Asks about records that are late. Threads keep clear of their shards until they are decided. */
+    /** Threads keep clear of the shards of these records until they are decided. */
     void markSlow(Deps records) {
         for (int i = 0; i < records.size(); i++) {
             if (fate(records.shard(i), records.stamp(i)) == Fate.OPEN) {
                 Watch watch = watch(records.shard(i));
-                ask(records.shard(i), watch, records.stamp(i));
                 if (watch.slowStamp == 0) {
                     watch.slowStamp = records.stamp(i);
                     slowShards++;
                 }
+            }
+        }
+    }
+
+    void askAbout(Deps records) {
+        for (int i = 0; i < records.size(); i++) {
+            if (fate(records.shard(i), records.stamp(i)) == Fate.OPEN) {
+                ask(records.shard(i), watch(records.shard(i)), records.stamp(i));
             }
         }
     }

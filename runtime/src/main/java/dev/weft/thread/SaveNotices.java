@@ -15,6 +15,15 @@ final class SaveNotices {
     /** A link that has carried a head this recently is likely to carry another, with which a notice shares a packet. */
     private static final long BUSY_NANOS = 20 * Limits.MILLI;
 
+    /** Heads this close together are probably one caller's loop. */
+    private static final long BURST_NANOS = 2 * Limits.MILLI;
+
+    /** Over how many heads the share that found a busy link is averaged. */
+    private static final double RECENT_HEADS = 64;
+
+    /** Far above a save's usual time, even on full machines. */
+    private static final long SLOW_NANOS = 150 * Limits.MILLI;
+
     private static final int LINK_SLOTS = 1024;
 
     private record Notice(long peer, Deps deps, long sinceNanos) {}
@@ -27,6 +36,7 @@ final class SaveNotices {
     /** When a head last left for a peer. Peers share slots by hash, since only speed depends on it. */
     private final long[] lastSentNanos = new long[LINK_SLOTS];
 
+    private double busyShare;
     private boolean due;
 
     SaveNotices(Loop loop, Ledger ledger) {
@@ -38,6 +48,7 @@ final class SaveNotices {
     /** A head leaves for the peer with these dependencies. */
     void sent(long peer, Deps deps) {
         long now = loop.nanoTime();
+        busyShare += ((wasUsedWithin(peer, now, BUSY_NANOS) ? 1 : 0) - busyShare) / RECENT_HEADS;
         lastSentNanos[slot(peer)] = now;
         if (!deps.isEmpty()) {
             owed.add(new Notice(peer, deps, now));
@@ -48,9 +59,18 @@ final class SaveNotices {
         }
     }
 
-    boolean isBusy(long peer) {
+    /** Whether this member's heads mostly take a few busy links. */
+    boolean shareLinks() {
+        return busyShare > 0.75;
+    }
+
+    boolean isInBurst(long peer) {
+        return wasUsedWithin(peer, loop.nanoTime(), BURST_NANOS);
+    }
+
+    private boolean wasUsedWithin(long peer, long now, long nanos) {
         long last = lastSentNanos[slot(peer)];
-        return last != 0 && loop.nanoTime() - last < BUSY_NANOS;
+        return last != 0 && now - last < nanos;
     }
 
     private static int slot(long peer) {
@@ -86,10 +106,14 @@ final class SaveNotices {
     void tick() {
         long now = loop.nanoTime();
         int late = 0;
-        for (; late < owed.size() && now - owed.get(late).sinceNanos > Ledger.LATE_NANOS; late++) {
-            Notice notice = owed.get(late);
-            ledger.tell(notice.peer, notice.deps);
+        for (int i = 0; i < owed.size() && now - owed.get(i).sinceNanos > SLOW_NANOS; i++) {
+            Notice notice = owed.get(i);
             ledger.markSlow(notice.deps);
+            if (now - notice.sinceNanos > Ledger.LATE_NANOS) {
+                late++;
+                ledger.tell(notice.peer, notice.deps);
+                ledger.askAbout(notice.deps);
+            }
         }
         owed.subList(0, late).clear();
     }

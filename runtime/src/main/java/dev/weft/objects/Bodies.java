@@ -133,11 +133,6 @@ final class Bodies implements Application {
     }
 
     @Override
-    public boolean isConstant(Ref ref) {
-        return catalog.typeOf(ref).isConstant;
-    }
-
-    @Override
     public byte[] failure(Throwable thrown) {
         return messages.threw(ClassInits.refusalBehind(thrown));
     }

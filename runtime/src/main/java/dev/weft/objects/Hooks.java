@@ -55,6 +55,8 @@ public final class Hooks {
         PLAIN.filled = -1;
         PLAIN.glanced = -1;
         PLAIN.read = -1;
+        PLAIN.hasRead = true;
+        PLAIN.keepsPart = true;
     }
 
     /** What the JVM locks in place of a shared object. */
@@ -257,12 +259,23 @@ public final class Hooks {
     }
 
     public static void glanced(Frame frame, long mask) {
+        if (!frame.keepsPart) {
+            frame.keepsPart = true;
+        }
+        glancedOnce(frame, mask);
+    }
+
+    /** The field's array is only measured, or stored into under a mark of its own. */
+    public static void glancedOnce(Frame frame, long mask) {
         if ((frame.glanced & mask) != mask) {
             frame.glanced |= mask;
         }
     }
 
     public static void looked(Frame frame, long mask) {
+        if (!frame.hasRead) {
+            frame.hasRead = true;
+        }
         if ((frame.read & mask) != mask) {
             frame.read |= mask;
         }

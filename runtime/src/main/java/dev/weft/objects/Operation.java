@@ -93,7 +93,7 @@ public final class Operation {
             frame.assigning(mask, arguments[0]);
         }
         frame.written |= mask;
-        frame.read |= looksAt;
+        Hooks.looked(frame, looksAt);
         frame.reached |= reaches;
         return target.invoke(frame.body(), arguments);
     }

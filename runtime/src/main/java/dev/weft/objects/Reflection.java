@@ -44,7 +44,7 @@ final class Reflection {
             MARKS.put(accessor, marks);
         }
         frame.reached |= marks.reached;
-        frame.read |= marks.written;
+        Hooks.looked(frame, marks.written);
         if (writes && !(accessor instanceof MethodHandle getter && getter.type().parameterCount() == 1)) {
             frame.assigning(marks.written);
             if (marks.written == 0) {

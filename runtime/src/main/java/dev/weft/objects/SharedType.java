@@ -25,7 +25,6 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
@@ -52,9 +51,6 @@ public final class SharedType {
 
     /** False if its saved fields hold only numbers and JDK values. */
     final boolean hasParts;
-
-    /** Whether its fields, if it has any, are all final and hold only numbers and JDK values. */
-    final boolean isConstant;
 
     private final MethodHandle constructor;
     private final MethodHandle blank;
@@ -93,12 +89,6 @@ public final class SharedType {
         mayReachItself =
                 byKey.values().stream().anyMatch(operation -> !operation.isMethod() && !isFlat(operation.fieldType()));
         hasParts = byKey.values().stream().anyMatch(Operation::mayHoldParts);
-        isConstant = !hasParts
-                && transients.isEmpty()
-                && line.stream()
-                        .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
-                        .allMatch(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) != 0
-                                || field.getType() == Identity.class);
         unused = handle(Ref.of(prefix, ""));
     }
 

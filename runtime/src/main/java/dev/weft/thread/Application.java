@@ -30,11 +30,6 @@ public interface Application {
      */
     boolean isSynchronized(Ref ref, byte[] request);
 
-    /** Whether nothing in the object can change once it is constructed. */
-    default boolean isConstant(Ref ref) {
-        return false;
-    }
-
     /** The reply that makes the caller throw this. */
     byte[] failure(Throwable thrown);
 

@@ -33,6 +33,9 @@ final class Calls {
                 if (route.isHere()) {
                     return site.operations.run(strand, op, route, payload);
                 }
+                if (strand.frame != null) {
+                    strand.frame.hasRead = false; // it has just met its object
+                }
                 Reply reply = callOut(strand, route, payload);
                 if (isFinal(strand, route, reply, bounces)) {
                     return reply;

@@ -68,6 +68,31 @@ final class Causality {
         return recent.isHot(shard, ref, site.loop.nanoTime());
     }
 
+    /** A step: done once the frame's thread may go on in it. */
+    boolean mayResume(Frame frame) {
+        Strand strand = frame.strand;
+        Cell cell = frame.cell;
+        if (!isApart(frame)) {
+            return meet(strand, cell);
+        }
+        if (strand.activeIn == cell) {
+            cell.lent = cell.lent.union(strand.deps);
+        }
+        return true;
+    }
+
+    /**
+     * Whether nothing can have passed between the frame and its object since they last met, as when a method only hands
+     * on another object's result. Every way to read or change the state leaves a mark that ends this.
+     */
+    static boolean isApart(Frame frame) {
+        Cell cell = frame.cell;
+        Strand strand = frame.strand;
+        return !(frame.hasRead || frame.keepsPart || frame.touched() != 0)
+                && !(cell.exposed || cell.borrowed || cell.repairing || cell.discarded)
+                && !(cell.holder == strand || cell.maker == strand || cell.saver == strand);
+    }
+
     /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */
     boolean meet(Strand strand, Cell cell) {
         if (cell.discarded) {
@@ -106,7 +131,11 @@ final class Causality {
     /** A thread that has neither the monitor nor any mark has left nothing in the object, but may yet while it runs. */
     private static void share(Strand strand, Cell cell, Deps both) {
         strand.deps = both;
-        if (cell.holder == strand || cell.maker == strand || cell.saver == strand || cell.touchedBy(strand) != 0) {
+        if (both.isEmpty()
+                || cell.holder == strand
+                || cell.maker == strand
+                || cell.saver == strand
+                || cell.touchedBy(strand) != 0) {
             cell.seen = both;
         }
         if (strand.activeIn == cell) {

@@ -39,9 +39,6 @@ final class Cell {
     /** Code in this object has reached outside it, so nothing unsaved may run in it, and the body may be referred to. */
     boolean exposed;
 
-    /** See {@link Application#isConstant}. Set before anyone enters. */
-    boolean constant;
-
     boolean mustStay;
 
     @Nullable

@@ -30,6 +30,12 @@ public final class Frame {
     /** The fields that were read outside synchronized methods. An assignment to one may build on what it held. */
     public long read;
 
+    /** Its code has read a field that can change, since it last called another object; see {@link Causality#isApart}. */
+    public boolean hasRead;
+
+    /** Its code may hold a part that it only looks at, and look again with no further mark. */
+    public boolean keepsPart;
+
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 

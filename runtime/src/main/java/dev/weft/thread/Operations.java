@@ -152,7 +152,7 @@ final class Operations {
                     site.rollbacks.stain(strand, cell, frame.touched());
                 }
             }
-            if (strand.death == null) {
+            if (strand.death == null && !Causality.isApart(frame)) {
                 Causality.part(strand, cell);
             }
             cell.pop(frame);
@@ -161,9 +161,6 @@ final class Operations {
 
     /** Gives the cell a body, loaded or constructed, unless it has one. Then runs the action, under the lock. */
     private void make(Strand strand, Cell cell, Runnable then) {
-        if (cell.body == null) {
-            cell.constant = site.app.isConstant(cell.ref);
-        }
         boolean[] mine = {false};
         strand.await(() -> {
             if (!site.causality.meet(strand, cell)) {

@@ -215,7 +215,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     private boolean mayRun() {
         checkAlive();
         if (site.membership.leased()) {
-            return frame == null || frame.savesElsewhere > 0 || site.causality.meet(this, frame.cell);
+            return frame == null || frame.savesElsewhere > 0 || site.causality.mayResume(frame);
         }
         site.stall(this);
         return false;

@@ -5,6 +5,7 @@ import dev.weft.objects.Use;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -89,8 +90,9 @@ final class FieldSites {
         if (field == null || !isOwn(site, index) || isPut(access)) {
             return 0;
         }
-        if (isAssignable(field) && !MonitorSites.locksShareable(site.owner, site.method)) {
-            site.code.aload(site.frameSlot).loadConstant(site.owner.hierarchy.mask(field));
+        if (isAssignable(field)) {
+            boolean locks = MonitorSites.locksShareable(site.owner, site.method);
+            site.code.aload(site.frameSlot).loadConstant(locks ? 0 : site.owner.hierarchy.mask(field));
             site.hook("looked");
         }
         long mask = mask(site.owner.hierarchy, field);
@@ -109,8 +111,20 @@ final class FieldSites {
             verdict = Glance.Verdict.HARMLESS;
         }
         site.code.aload(site.frameSlot).loadConstant(mask);
-        site.hook(verdict == Glance.Verdict.HARMLESS ? "glanced" : "reached");
+        site.hook(
+                verdict != Glance.Verdict.HARMLESS
+                        ? "reached"
+                        : readsNoElement(site, index) ? "glancedOnce" : "glanced");
         return 0;
+    }
+
+    private static boolean readsNoElement(MethodWeaver site, int read) {
+        Operands.Value array = site.operands.output(read);
+        return array != null
+                && array.consumers.stream()
+                        .allMatch(consumer -> site.fills.containsKey(consumer)
+                                || (site.listing.at(consumer) instanceof Instruction use
+                                        && use.opcode() == Opcode.ARRAYLENGTH));
     }
 
     private static boolean isAssignable(FieldInfo field) {

@@ -263,4 +263,15 @@ public final class ForgetfulThreads implements Threads {
     public Outcome join(ThreadId thread, long nanos) {
         throw new UnsupportedOperationException();
     }
+
+    /** Clears the mark that a call to another object clears. */
+    public static void forgetReads() {
+        Objects.requireNonNull(ObjectSpace.frame()).hasRead = false;
+    }
+
+    /** Whether the calling code would take on its object's dependencies. */
+    public static boolean hasUsedState() {
+        Frame frame = Objects.requireNonNull(ObjectSpace.frame());
+        return frame.hasRead || frame.keepsPart || frame.touched() != 0;
+    }
 }

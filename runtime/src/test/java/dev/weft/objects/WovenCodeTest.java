@@ -38,7 +38,7 @@ public class WovenCodeTest {
 
     @TestFactory
     Stream<DynamicTest> wovenCodeBehavesAsInOneProcess() {
-        return Stream.of("Calling", "Comparing", "Glancing", "Locking", "Saving", "Refusing", "Watching")
+        return Stream.of("Calling", "Comparing", "Glancing", "Locking", "Reading", "Saving", "Refusing", "Watching")
                 .flatMap(WovenCodeTest::testsOf);
     }
 

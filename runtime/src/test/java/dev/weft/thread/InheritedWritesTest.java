@@ -22,9 +22,8 @@ class InheritedWritesTest {
     private static final ThreadId TARGET = new ThreadId(PEER, 2);
 
     @Test
-    void anInterruptFromAConstantObjectDoesNotCarryTheVisitorsWrite() throws Exception {
+    void anInterruptDoesNotCarryTheWriteOfAVisitorThatLeftNothing() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            node.constant = true;
             visitThenInterrupt(node, _ -> 0);
             assertThat(carriesTheWrite(node)).isFalse();
         }
@@ -33,7 +32,6 @@ class InheritedWritesTest {
     @Test
     void itDoesIfTheVisitorTookTheMonitor() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            node.constant = true;
             visitThenInterrupt(node, _ -> {
                 node.threads.enter(COUNTER);
                 node.threads.exit(COUNTER);
@@ -44,9 +42,12 @@ class InheritedWritesTest {
     }
 
     @Test
-    void itDoesIfTheObjectCanChange() throws Exception {
+    void itDoesIfTheVisitorMayHaveChangedTheObject() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            visitThenInterrupt(node, _ -> 0);
+            visitThenInterrupt(node, frame -> {
+                frame.reached |= 1;
+                return 0;
+            });
             assertThat(carriesTheWrite(node)).isTrue();
         }
     }

@@ -52,7 +52,6 @@ final class LoneNode implements AutoCloseable {
     volatile Function<Frame, Byte> method = frame -> ((Counter) frame.body()).value;
 
     volatile Supplier<Counter> constructor = Counter::new;
-    volatile boolean constant;
     volatile boolean restoreFails;
     volatile boolean leased = true;
     volatile boolean lacksQuorum;
@@ -164,7 +163,6 @@ final class LoneNode implements AutoCloseable {
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit" -> null;
             case "wasPart" -> arguments[2] == arguments[0];
-            case "isConstant" -> constant;
             case "restore" -> {
                 if (restoreFails) {
                     throw new IllegalStateException("a hashCode threw");

@@ -57,11 +57,6 @@ final class FakeApplication implements Application {
     }
 
     @Override
-    public boolean isConstant(Ref ref) {
-        return Planner.isRelay(ref);
-    }
-
-    @Override
     public byte[] failure(Throwable thrown) {
         if (!(thrown instanceof ThreadFailedError)) {
             workload.timeline.crashed(thrown);

@@ -263,7 +263,8 @@ final class Interpreter {
     }
 
     private Body state() {
-        return (Body) Objects.requireNonNull(frame).body();
+        Objects.requireNonNull(frame).hasRead = true;
+        return (Body) frame.body();
     }
 
     private static Step hold(Step step) {

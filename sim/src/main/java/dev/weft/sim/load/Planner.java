@@ -34,10 +34,6 @@ final class Planner {
         return REFS.get(object);
     }
 
-    static boolean isRelay(Ref ref) {
-        return REFS.indexOf(ref) >= OBJECTS;
-    }
-
     int anyGate() {
         return FIRST_GATE + timeline.random.nextInt(GATES);
     }

@@ -121,7 +121,8 @@ final class Errand {
             return work.run();
         }
         if (!claimed) {
-            claim();
+            Parts.claimNew(Objects.requireNonNull(giver)); // threads that begin together each do it
+            claimed = true;
         }
         if (!any) {
             any = true;
@@ -137,13 +138,6 @@ final class Errand {
             return work.run();
         } finally {
             end(run, outer, outerGroups); // it may throw the very error that is under way, which cannot suppress itself
-        }
-    }
-
-    private synchronized void claim() {
-        if (!claimed) {
-            Parts.claimNew(Objects.requireNonNull(giver));
-            claimed = true;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Identity {
     /** Caching a frame in an old object costs the collector more than a short call's few look-ups do. */
     private static final int LOOKUPS_BEFORE_CACHING = 4;
+
+    /** One for all bodies, since it is held only for a moment, and most have no locks. */
+    private static final SpinLock HOLDS = new SpinLock();
 
     final SharedType type;
     final Ref ref;
@@ -71,9 +75,14 @@ public final class Identity {
     volatile @Nullable ChangeTracker tracker;
 
     /** One hold of a {@link Lock}. */
-    record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {}
+    record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {
+        /** It runs none of the lock's own code. */
+        boolean isLike(Hold other) {
+            return lock == other.lock && thread == other.thread;
+        }
+    }
 
-    /** Those that were taken in this body's frames; null for none. Changed under this object's monitor. */
+    /** Those that were taken in this body's frames; null for none. Changed under {@link #HOLDS}. */
     private volatile @Nullable List<Hold> holds;
 
     Identity(SharedType type, Ref ref) {
@@ -125,25 +134,38 @@ public final class Identity {
         return spawned || type.hasUnsavedState(Objects.requireNonNull(body));
     }
 
-    synchronized void locked(Hold hold) {
-        List<Hold> all = Objects.requireNonNullElseGet(holds, ArrayList::new);
-        all.add(hold);
-        holds = all;
+    void locked(Hold hold) {
+        try (var _ = HOLDS.lock()) {
+            List<Hold> all = Objects.requireNonNullElseGet(holds, ArrayList::new);
+            all.add(hold);
+            holds = all;
+        }
     }
 
     /** A lock that has no owner may be unlocked by any thread, and a read view may be a new object each time. */
-    synchronized void unlocked(Hold hold) {
+    void unlocked(Hold hold) {
+        try (var _ = HOLDS.lock()) {
+            remove(hold);
+        }
+    }
+
+    private void remove(Hold hold) {
         List<Hold> all = holds;
         if (all != null) {
-            int index = all.lastIndexOf(hold);
+            int index = all.size() - 1;
+            while (index >= 0 && !all.get(index).isLike(hold)) {
+                index--;
+            }
             all.remove(index < 0 ? all.size() - 1 : index);
             holds = all.isEmpty() ? null : all;
         }
     }
 
-    synchronized boolean isLockedBy(Thread thread) {
-        List<Hold> all = holds;
-        return all != null && all.stream().anyMatch(hold -> hold.thread == thread);
+    boolean isLockedBy(Thread thread) {
+        try (var _ = HOLDS.lock()) {
+            List<Hold> all = holds;
+            return all != null && all.stream().anyMatch(hold -> hold.thread == thread);
+        }
     }
 
     boolean holdsLocks() {
@@ -151,11 +173,14 @@ public final class Identity {
     }
 
     /** Forgets the thread's holds, and returns them. */
-    synchronized List<Hold> takeHolds(ThreadId holder) {
-        List<Hold> all = Objects.requireNonNullElse(holds, List.of());
-        List<Hold> own = all.stream().filter(hold -> holder.equals(hold.holder)).toList();
-        own.forEach(this::unlocked);
-        return own;
+    List<Hold> takeHolds(ThreadId holder) {
+        try (var _ = HOLDS.lock()) {
+            List<Hold> all = Objects.requireNonNullElse(holds, List.of());
+            List<Hold> own =
+                    all.stream().filter(hold -> holder.equals(hold.holder)).toList();
+            own.forEach(this::remove);
+            return own;
+        }
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.weft.thread;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import dev.weft.loop.SpinLock;
 
 /**
  * Says which threads must report each change before they make it: those that run beside a monitor's holder, and those
@@ -12,7 +12,7 @@ public final class Barrier {
 
     private static final int[] COUNTS = new int[Long.SIZE];
 
-    private static final AtomicBoolean BUSY = new AtomicBoolean();
+    private static final SpinLock LOCK = new SpinLock();
 
     private Barrier() {}
 
@@ -29,14 +29,11 @@ public final class Barrier {
         count(slot(thread), -1);
     }
 
-    /** It spins, since its callers may hold the loop lock and must not leave their carriers. */
     private static void count(int slot, int change) {
-        while (!BUSY.compareAndSet(false, true)) {
-            Thread.onSpinWait();
+        try (var _ = LOCK.lock()) {
+            COUNTS[slot] += change;
+            armed = COUNTS[slot] == 0 ? armed & ~(1L << slot) : armed | (1L << slot);
         }
-        COUNTS[slot] += change;
-        armed = COUNTS[slot] == 0 ? armed & ~(1L << slot) : armed | (1L << slot);
-        BUSY.set(false);
     }
 
     private static int slot(Thread thread) {

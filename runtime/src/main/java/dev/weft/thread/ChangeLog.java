@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.SpinLock;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ final class ChangeLog {
     /** Bounds the garbage that a log keeps alive. */
     private static final int MOST_TARGETS = 1 << 20;
 
+    private final SpinLock lock = new SpinLock();
     private @Nullable Set<Object> targets;
     private @Nullable Object latest;
     private boolean incomplete;
@@ -21,65 +23,87 @@ final class ChangeLog {
     private long assigned;
 
     /** Null stands for an object that is not known. */
-    synchronized void add(@Nullable Object target) {
-        if (target == null || (targets != null && targets.size() >= MOST_TARGETS)) {
-            incomplete = true;
-            return;
+    void add(@Nullable Object target) {
+        try (var _ = lock.lock()) {
+            if (target == null || (targets != null && targets.size() >= MOST_TARGETS)) {
+                incomplete = true;
+                return;
+            }
+            if (target == latest) {
+                return;
+            }
+            if (targets == null) {
+                targets = Collections.newSetFromMap(new IdentityHashMap<>(4));
+            }
+            latest = target;
+            targets.add(target);
         }
-        if (target == latest) {
-            return;
-        }
-        if (targets == null) {
-            targets = Collections.newSetFromMap(new IdentityHashMap<>(4));
-        }
-        latest = target;
-        targets.add(target);
     }
 
-    synchronized boolean has(Object target) {
-        return target == latest || (targets != null && targets.contains(target));
+    boolean has(Object target) {
+        try (var _ = lock.lock()) {
+            return target == latest || (targets != null && targets.contains(target));
+        }
     }
 
-    synchronized void foundPart() {
-        hasPart = true;
+    void foundPart() {
+        try (var _ = lock.lock()) {
+            hasPart = true;
+        }
     }
 
     /** Whether one of the objects is already known to be in the state. */
-    synchronized boolean hasPart() {
-        return hasPart;
+    boolean hasPart() {
+        try (var _ = lock.lock()) {
+            return hasPart;
+        }
     }
 
-    synchronized void assign(long fields) {
-        assigned |= fields;
+    void assign(long fields) {
+        try (var _ = lock.lock()) {
+            assigned |= fields;
+        }
     }
 
     /** The fields of the body itself that were given a value. */
-    synchronized long assigned() {
-        return assigned;
+    long assigned() {
+        try (var _ = lock.lock()) {
+            return assigned;
+        }
     }
 
-    synchronized List<Object> targets() {
-        return targets == null ? List.of() : List.copyOf(targets);
+    List<Object> targets() {
+        try (var _ = lock.lock()) {
+            return targets == null ? List.of() : List.copyOf(targets);
+        }
     }
 
     /** Whether anything that the code had reached may have changed. */
-    synchronized boolean isIncomplete() {
-        return incomplete;
+    boolean isIncomplete() {
+        try (var _ = lock.lock()) {
+            return incomplete;
+        }
     }
 
-    synchronized boolean hasOnlyAssignments() {
-        return targets == null && !incomplete;
+    boolean hasOnlyAssignments() {
+        try (var _ = lock.lock()) {
+            return targets == null && !incomplete;
+        }
     }
 
-    synchronized boolean isEmpty() {
-        return assigned == 0 && hasOnlyAssignments();
+    boolean isEmpty() {
+        try (var _ = lock.lock()) {
+            return assigned == 0 && targets == null && !incomplete;
+        }
     }
 
-    synchronized void clear() {
-        targets = null;
-        latest = null;
-        incomplete = false;
-        hasPart = false;
-        assigned = 0;
+    void clear() {
+        try (var _ = lock.lock()) {
+            targets = null;
+            latest = null;
+            incomplete = false;
+            hasPart = false;
+            assigned = 0;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.SpinLock;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +22,27 @@ final class SharedHold {
     /** By bit number: the last value that a call gave each field, which the holder may since have overwritten. */
     private final Map<Integer, @Nullable Object> values = new HashMap<>();
 
-    synchronized void remember(long field, @Nullable Object value) {
-        values.put(Long.numberOfTrailingZeros(field), value);
+    private final SpinLock lock = new SpinLock();
+
+    void remember(long field, @Nullable Object value) {
+        try (var _ = lock.lock()) {
+            values.put(Long.numberOfTrailingZeros(field), value);
+        }
     }
 
-    synchronized void forget(long fields) {
-        values.keySet().removeIf(bit -> (fields & (1L << bit)) != 0);
+    void forget(long fields) {
+        try (var _ = lock.lock()) {
+            values.keySet().removeIf(bit -> (fields & (1L << bit)) != 0);
+        }
     }
 
     /** The values that are known, of these fields. */
-    synchronized Map<Integer, @Nullable Object> valuesOf(long fields) {
-        Map<Integer, @Nullable Object> some = new HashMap<>(values);
-        some.keySet().removeIf(bit -> (fields & (1L << bit)) == 0);
-        return some;
+    Map<Integer, @Nullable Object> valuesOf(long fields) {
+        try (var _ = lock.lock()) {
+            Map<Integer, @Nullable Object> some = new HashMap<>(values);
+            some.keySet().removeIf(bit -> (fields & (1L << bit)) == 0);
+            return some;
+        }
     }
 
     static long fieldsOf(Map<Integer, @Nullable Object> values) {

@@ -77,7 +77,7 @@ public final class Constants {
     }
 
     /** The kind that writes the value as a name, or else {@code plain}. */
-    Kind kindOf(Object value, Kind plain, Node parent) {
+    Kind kindOf(Object value, Kind plain, @Nullable Node parent) {
         Kind named = maybeNamed(value, value.getClass());
         Node holder = parent;
         for (int i = 0; named == null && holder != null && i < HOLDER_DISTANCE; i++, holder = holder.parent) {

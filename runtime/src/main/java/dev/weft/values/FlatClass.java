@@ -104,24 +104,25 @@ final class FlatClass {
         for (int i = 0; i < parts.length; i++) {
             Part part = parts[i];
             Object held = Memory.getReference(owner, part.offset);
-            if (part.kind == null ? !FlatGraphs.writeUntyped(held, out, kinds) : !writeTyped(owner, i, held, out)) {
+            if (part.kind == null
+                    ? !FlatGraphs.writeUntyped(held, out, kinds)
+                    : !writeTyped(owner, i, held, out, kinds)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean writeTyped(Object owner, int index, @Nullable Object held, Out out) {
+    private boolean writeTyped(Object owner, int index, @Nullable Object held, Out out, Kinds kinds) {
         Part part = parts[index];
         out.raw(part.type, 0, part.type.length);
         if (held instanceof Enum<?> constant && part.kind instanceof EnumKind kind) {
             out.bytes(kind.headOf(constant));
             return true;
         }
-        // An empty array may be one of the markers.
         int length = held == null ? 0 : Array.getLength(held);
         if (held == null
-                || length == 0
+                || kinds.markers.maybeKind(held, true) != null
                 || !(part.kind instanceof ArrayKind kind)
                 || length > MOST_ARRAY_BYTES / kind.width()) {
             return false;

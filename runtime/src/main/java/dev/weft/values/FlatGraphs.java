@@ -38,7 +38,7 @@ final class FlatGraphs {
             FlatClass flat = !hasObject && kinds.of(value.getClass()) instanceof ObjectKind kind && kind.isOrdinary()
                     ? kind.flat(kinds)
                     : null;
-            if (flat == null || !flat.write(value, out, kinds)) {
+            if (flat == null || kinds.markers.maybeKind(value, true) != null || !flat.write(value, out, kinds)) {
                 return false;
             }
             hasObject = true;
@@ -47,7 +47,7 @@ final class FlatGraphs {
     }
 
     static boolean writeUntyped(@Nullable Object value, Out out, Kinds kinds) {
-        return (value == null || kinds.markers.maybeKind(value) == null) && GraphWriter.writeUntyped(value, out);
+        return (value == null || kinds.markers.maybeKind(value, true) == null) && GraphWriter.writeUntyped(value, out);
     }
 
     /** Null if the values need the general walk, in which case some of the bytes have been read. */

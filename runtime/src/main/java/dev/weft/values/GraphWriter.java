@@ -287,7 +287,7 @@ final class GraphWriter implements Roster {
         if (tape != null) {
             tape.add(value, out.size());
         }
-        Kind marker = namesValues && value != null ? kinds.markers.maybeKind(value) : null;
+        Kind marker = namesValues && value != null ? kinds.markers.maybeKind(value, isState || isCall) : null;
         if (value != null && marker != null) {
             open(value, marker);
         } else if (writeUntyped(value, out) || value == null) {

@@ -13,7 +13,6 @@ import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.Timestamp;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Currency;
@@ -82,7 +81,7 @@ final class JdkValues {
                             w.out.i32((int) PatternFlags.SLOT.bits(v));
                         },
                         (in, r) -> Pattern.compile(Text.read(in), in.i32()));
-            case "java.lang.StackTraceElement" -> stackFrames(name);
+            case "java.lang.StackTraceElement" -> new StackFrameKind();
             case "java.lang.String$CaseInsensitiveComparator" -> constant(name, String.CASE_INSENSITIVE_ORDER);
             case "java.util.Collections$ReverseComparator" -> constant(name, Collections.reverseOrder());
             case "java.util.Collections$EmptyList" -> constant(name, Collections.emptyList());
@@ -243,37 +242,5 @@ final class JdkValues {
 
     private static Locale readLocale(In in) {
         return in.bool() ? Locale.of(in.string(), in.string(), in.string()) : Locale.forLanguageTag(in.string());
-    }
-
-    private static Kind stackFrames(String name) {
-        // Says which of the loader's name and the module's version toString leaves out.
-        Slot format = Slot.of(StackTraceElement.class, "format");
-        return value(
-                name,
-                (StackTraceElement v, GraphWriter w) -> {
-                    for (String word : Arrays.asList(
-                            v.getClassLoaderName(),
-                            v.getModuleName(),
-                            v.getModuleVersion(),
-                            v.getClassName(),
-                            v.getMethodName(),
-                            v.getFileName())) {
-                        w.out.bool(word != null);
-                        if (word != null) {
-                            w.text(word);
-                        }
-                    }
-                    w.out.i32(v.getLineNumber()).u8((int) format.bits(v));
-                },
-                (in, r) -> {
-                    var frame =
-                            new StackTraceElement(word(in), word(in), word(in), word(in), word(in), word(in), in.i32());
-                    format.setBits(frame, in.u8());
-                    return frame;
-                });
-    }
-
-    private static @Nullable String word(In in) {
-        return in.bool() ? Text.read(in) : null;
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.lang.reflect.Array;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The application's constants of JDK classes that it compares with {@code ==}, such as {@code new File("")} as a poison
  * pill. As with {@link ValueConstants}, one is written with its field's name and in full, and is read as the constant if
- * that is unchanged.
+ * that is unchanged. A constant of any class that is compared so, and can change, is refused: its copy would silently differ.
  */
 public final class Markers {
     static final String NAME = "==";
@@ -21,7 +22,7 @@ public final class Markers {
     private record Marker(Object value, Class<?> owner, String field) {}
 
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    private record Named(Kind kind, byte[] contents) {}
+    private record Named(Kind kind, byte[] contents, boolean refuses) {}
 
     private final Kinds kinds;
     private final WeakIdentityMap<Optional<Named>> named = new WeakIdentityMap<>();
@@ -32,7 +33,11 @@ public final class Markers {
 
     /** The initialiser of one of the application's own classes is putting the value in this static final field. */
     public static void announce(@Nullable Object value, Class<?> owner, String field) {
-        if (value != null && mayBeMarker(value) && Comparisons.isCompared(owner, field)) {
+        if (value != null
+                && !(value instanceof Enum)
+                && (mayBeMarker(value)
+                        ? Comparisons.isCompared(owner, field)
+                        : Comparisons.isSurelyCompared(owner, field))) {
             add(new Marker(value, owner, field));
         }
     }
@@ -48,12 +53,15 @@ public final class Markers {
         announced = more;
     }
 
-    /** Null unless the value is a marker. */
+    /** Null unless the value is a marker. What is written only to be compared is not refused. */
     @Nullable
-    Kind maybeKind(Object value) {
+    Kind maybeKind(Object value, boolean mayRefuse) {
         for (Marker marker : announced) {
             if (marker.value == value) {
-                return named(marker).map(Named::kind).orElse(null);
+                return named(marker)
+                        .filter(known -> mayRefuse || !known.refuses)
+                        .map(Named::kind)
+                        .orElse(null);
             }
         }
         return null;
@@ -70,12 +78,18 @@ public final class Markers {
 
     /** Empty if the value can change, or comes back as itself anyway. */
     private Optional<Named> name(Marker marker) {
+        if (!mayBeMarker(marker.value)) {
+            return keepsIdentity(marker.value) ? Optional.empty() : refused(marker);
+        }
         Image image = Image.unnamed(kinds, marker.value);
         byte[] contents = image.bytes();
         boolean fixed = marker.value.getClass().isArray()
                 || image.objects().stream()
                         .allMatch(part -> Internals.isJdk(part.getClass())
                                 && kinds.of(part.getClass()).is(Kind.IMMUTABLE));
+        if (contents != null && !fixed && Comparisons.isSurelyCompared(marker.owner, marker.field)) {
+            return refused(marker);
+        }
         if (contents == null || !fixed || copy(contents) == marker.value) {
             return Optional.empty();
         }
@@ -86,7 +100,30 @@ public final class Markers {
                         .string(marker.field)
                         .bytes(contents),
                 (head, reader) -> read(head));
-        return Optional.of(new Named(kind, contents));
+        return Optional.of(new Named(kind, contents, false));
+    }
+
+    /** Whether it is written by name in another way, or cannot be written anyway. */
+    private boolean keepsIdentity(Object value) {
+        Kind kind = kinds.of(value.getClass());
+        return kind instanceof ObjectKind object
+                ? object.is(Kind.HOOKED)
+                        || kinds.constants.kindOf(value, object, null) != object
+                        || (object.mayBeFixed && kinds.valueConstants.kindOf(value, object) != object)
+                : !kind.hasIdentity;
+    }
+
+    private static Optional<Named> refused(Marker marker) {
+        Kind kind = JdkKind.value(
+                NAME,
+                (value, writer) -> {
+                    throw new Unfit(
+                            "it is the constant " + marker.owner.getName() + "." + marker.field + ", which is compared"
+                                    + " with == and can change, so that no copy would be the same. Make it an enum or a record,"
+                                    + " or make its fields final, or compare with equals");
+                },
+                (head, reader) -> marker.value);
+        return Optional.of(new Named(kind, Bytes.NONE, true));
     }
 
     Kind reader() {

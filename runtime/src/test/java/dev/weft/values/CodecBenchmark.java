@@ -9,7 +9,7 @@ import java.util.List;
 /** Prints the CPU time of the codec's part of one hop. Not a test: docs/internals/value-format.md has the command. */
 final class CodecBenchmark {
     private static final int ROUNDS = 7;
-    private static final int TIMES = 2_000_000;
+    private static final int TIMES = 500_000;
 
     static final class Counter {
         long count;
@@ -36,6 +36,12 @@ final class CodecBenchmark {
         call(codec, "texts", new Order("S-1742", "kestrel-north", 12, List.of("Hull", "Leeds", "York")));
         call(codec, "numbers", new Plan(7, 3, new int[7], true), 2);
         call(codec, "result", 5);
+        Exception thrown = new InterruptedException();
+        StackTraceElement[] trace = new StackTraceElement[20];
+        Arrays.setAll(
+                trace, line -> new StackTraceElement("com.acme.freight.Facility", "visit", "Facility.java", line));
+        thrown.setStackTrace(trace);
+        call(codec, "exception", thrown);
     }
 
     private static void call(ValueCodec codec, String name, Object... values) {

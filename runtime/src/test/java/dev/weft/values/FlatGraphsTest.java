@@ -36,7 +36,6 @@ class FlatGraphsTest {
     private static final List<Consumer<Flat>> NOT_FLAT = List.of(
             flat -> flat.second = flat.first,
             flat -> flat.first = null,
-            flat -> flat.first = new long[0],
             flat -> flat.first = new long[1000],
             flat -> flat.day = null,
             flat -> flat.text = "long".repeat(16));

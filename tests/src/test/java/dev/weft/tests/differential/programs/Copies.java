@@ -154,6 +154,17 @@ public final class Copies {
                 run.get(Counts.class).count(Unit.of("kg")));
     }
 
+    static final class Job {
+        static final Job STOP = new Job();
+
+        int attempts;
+    }
+
+    @Differs({"RefusedError", "Job.STOP", "compared with =="})
+    public static Object aPoisonPillThatCanChange(Run run) {
+        return run.get(Routes.class).echo(Job.STOP) == Job.STOP;
+    }
+
     @Shared
     static class Prices {
         private int asked;

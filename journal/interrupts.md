@@ -29,6 +29,21 @@ a loop has an even number of hops, so otherwise the short-lived callee could be 
 Reports are retracted rather than left to expire. Expiry needs either refreshes, which cost messages while nothing happens, or
 tracker memory for every plan of the last half minute. A retraction rides with the next report to the same tracker.
 
+## The first search fed itself
+
+The first version searched after 40 ms and again after 100 ms, each time at the origin and all 16 candidates, and a tracker passed
+each copy to the whole chain. We guessed that one interrupt in ten would be that slow. It passed the simulation, and a check of 20
+nodes on one machine. On 100 machines, where a hop takes 2 to 5 ms with tails of over 50, the cancelling client saturated its link:
+
+| plans a second | its messages for each cancel | median cancel |
+| --- | --- | --- |
+| 3,000 | 2.7 | 16 ms |
+| 5,500 | 10 | 31 ms |
+| 7,700 | 30 | 240 ms |
+
+A constant cost for each search was not enough: any retry on a fixed timer becomes the usual case under load. Now the wait follows
+the round trips of interrupts that needed no search, a search widens in two stages, and a token bucket bounds the rest.
+
 ## What is given up
 
 With over 16 nodes, a thread that loses a caller and its tracker at once gets its interrupt late. The first version of the
@@ -53,3 +68,17 @@ of whoever passed through. Sparing objects that cannot change cured those runs, 
 | Ask the backups, not the failing primary | it helps only if the record has reached both |
 | Add the dependencies to the target's own as it is raised | `wait` would not throw until they are saved, in any object that has ever logged |
 | Keep them apart until the target saves, moves or ends | **chosen**. The price is that a cancel can be seen although its cause is then lost, and that the target fails with it |
+
+## The cost of a cancel's exception
+
+An exception is copied at each hop, and gains the caller's frames there. The test was a chain of 8 calls on 3 nodes, which returns or
+throws `InterruptedException`; the figure is the nodes' CPU for a throw beyond that of a return, on a busy machine.
+
+| | µs |
+| --- | --- |
+| a `StackWalker` at each hop; the first hop names and sends the whole stack, and its receiver cuts it | 245 to 260 |
+| the JVM's raw record of the stack as the key to frames already named; the sender cuts the trace | 100 to 110 |
+
+The two changes were not measured apart. Before them the walk took 26% of the profile, and writing the exception 22%. What is left
+is mostly the JVM's recording of the stack, and the copy. Passing the exception on as bytes would save the copy, but a frame may
+have changed it, and the callers' frames would be lost.

@@ -48,6 +48,9 @@ final class Cell {
     @Nullable
     History history;
 
+    /** A frame here may be of a thread that has {@link Strand#inherited} records. */
+    boolean hasHeirs;
+
     /** See {@link Causality}. */
     Deps seen;
 
@@ -166,6 +169,7 @@ final class Cell {
     Frame push(Strand strand) {
         Frame frame = new Frame(strand, this, body);
         frame.group = TaskGroup.joinedIn(this);
+        hasHeirs |= !strand.inherited.isEmpty();
         frame.next = frames;
         if (frames != null) {
             frames.previous = frame;

@@ -282,6 +282,9 @@ final class Interrupts {
     private void raise(Strand strand, Interrupt interrupt) {
         // This comes before the status, which the thread may act on at once. An interrupt that merges counts too.
         strand.inherited = strand.inherited.union(interrupt.deps());
+        for (Frame frame = interrupt.deps().isEmpty() ? null : strand.frame; frame != null; frame = frame.outer) {
+            frame.cell.hasHeirs = true;
+        }
         long[] raised = strand.raised;
         int at = 0;
         while (at < raised.length && raised[at] != interrupt.sender()) {

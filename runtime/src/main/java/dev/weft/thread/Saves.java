@@ -208,7 +208,23 @@ final class Saves {
 
     private void write(Strand strand, Cell cell, byte @Nullable [] state) {
         strand.inherit();
+        if (cell.hasHeirs) {
+            inheritFromFrames(strand, cell);
+        }
         strand.await(new Write(strand, cell, state));
+    }
+
+    /** The record may hold what an interrupted thread has written here, so it follows what that thread has inherited. */
+    private void inheritFromFrames(Strand saver, Cell cell) {
+        try (var _ = site.loop.lock()) {
+            cell.hasHeirs = false;
+            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+                if (!frame.strand.inherited.isEmpty() && frame.strand.death == null) {
+                    saver.deps = saver.deps.union(frame.strand.inherited);
+                    cell.hasHeirs = true;
+                }
+            }
+        }
     }
 
     /** A step: done once the record is in the log or on its way there, saved or not. A null state deletes. */

@@ -150,9 +150,6 @@ final class Heartbeats {
                     || thread.getState() == Thread.State.TIMED_WAITING;
         }
         Ref target = strand.latestTarget;
-        if (target != null && strand.vigil == null && site.fence.isStuckIn(target)) {
-            return true;
-        }
         return lasted
                 && !waitsForCluster(strand, now)
                 && !isHeldUp(target == null ? null : site.cells.get(target), now)

@@ -47,7 +47,7 @@ final class Monitors {
     boolean take(Strand strand, Cell cell) {
         if (cell.holder == null) {
             if (site.fence.isStuckIn(cell.ref)) {
-                site.stall(strand); // held on an earlier owner, by a thread that may still run
+                site.retryLater(strand); // held on an earlier owner, by a thread that may still run
                 return false;
             }
             grant(strand, cell);

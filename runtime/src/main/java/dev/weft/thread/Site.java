@@ -222,8 +222,13 @@ final class Site implements Messenger {
     }
 
     /** Has the strand woken at the next change of view, service or lease, and at the next tick. */
-    void stall(Strand strand) {
+    void retryLater(Strand strand) {
         stalled.add(strand);
+    }
+
+    /** As {@link #retryLater}, for a wait that counts towards the call's {@linkplain Deadlines deadline}. */
+    void stall(Strand strand) {
+        retryLater(strand);
         strand.progress.stall(loop.nanoTime());
     }
 

@@ -12,19 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that are laid out like the log's frames stay in recycled files, where a restart must not believe them. */
 class LookalikeTest {
     private static final int OWN = new FolderOwner("c1", "n1").mark();
-
-    /**
-     * What format 1 left after {@code writeLookalikes(rig, 1, OWN + 1, ..)} had gone on until its own recovery refused
-     * the folder. The last writes were "first" to key 1, and "second" to key 2.
-     */
-    private static final Path FORMAT_1 = Path.of("src/test/resources/store-format-1");
 
     private final Random random = new Random(1);
 
@@ -36,10 +30,15 @@ class LookalikeTest {
         assertEveryRestartIsExact(rig, format, own ? OWN : OWN + 1);
     }
 
-    @Test
-    void aFolderOfFormatOneOpensDespiteThemAndIsSafeFromThenOn() throws IOException {
+    /**
+     * Each fixture is what that format left after many rounds of {@link #writeLookalikes}, and then "first" under key 1
+     * and "second" under key 2. Format 1's own recovery refused its folder.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aStoredFolderOpensDespiteThemAndIsSafeFromThenOn(int format) throws IOException {
         MemoryDisk disk = new MemoryDisk();
-        try (var files = Files.list(FORMAT_1)) {
+        try (var files = Files.list(Path.of("src/test/resources/store-format-" + format))) {
             for (Path file : files.toList()) {
                 disk.put(file.getFileName().toString(), Files.readAllBytes(file));
             }

@@ -61,6 +61,7 @@ final class Calls {
     }
 
     private Reply callOut(Strand strand, Route route, byte[] payload) {
+        site.causality.beforeCall(strand, route.owner);
         Strand.Outcall call = depart(strand, route, site.pieces.sendAhead(strand, route.owner, route.op, payload));
         if (call == null) {
             return Reply.of(Reply.Kind.MOVED, 0);
@@ -217,7 +218,7 @@ final class Calls {
                 strand.incoming = null;
                 site.queueReports.waited(strand.id, route.sinceNanos - strand.calledNanos);
             }
-            return (call.op().isForShard() || site.causality.mayVisit(strand, call.ref())) && route.find();
+            return route.find();
         });
         return route;
     }

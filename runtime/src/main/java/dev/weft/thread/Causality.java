@@ -21,17 +21,25 @@ final class Causality {
     }
 
     /**
-     * A step: done once a visitor may go into the object. A hot object would pass whatever it depends on
-     * to most of the cluster's threads, and one stalled node would then stall them all. So its visitors first wait for
-     * their dependencies.
+     * Comes before a call leaves. On a quiet link, waiting for a save costs fewer messages than the notice that would follow
+     * the call, and keeps the callee's object clear of other nodes' records. The thread takes on nothing new meanwhile.
      */
-    boolean mayVisit(Strand strand, Ref ref) {
-        if (strand.deps.isEmpty() || !canSpareAWait(strand)) {
-            strand.vigil = null;
-            return true;
+    void beforeCall(Strand strand, long callee) {
+        if (!strand.deps.isEmpty()) {
+            awaitIfCheaper(strand, callee);
         }
-        int shard = ref.shard(site.view().shards().count());
-        return (strand.vigil == null && !isHot(shard, ref)) || settle(strand, Need.PATIENT);
+    }
+
+    private void awaitIfCheaper(Strand strand, long callee) {
+        try (var _ = site.loop.lock()) {
+            if (!canSpareAWait(strand, callee)) {
+                return;
+            }
+        }
+        strand.block(() -> {
+            strand.checkAlive();
+            return settle(strand);
+        });
     }
 
     /**
@@ -42,8 +50,8 @@ final class Causality {
         Ledger ledger = site.ledger;
         strand.deps = strand.deps.filter(ledger.unsaved);
         if (!strand.deps.isEmpty()
-                && canSpareAWait(strand)
-                && (strand.vigil != null || !site.notices.isInBurst(caller))
+                && strand.frame == null
+                && (strand.vigil != null || canSpareAWait(strand, caller))
                 && !strand.footprint.holdsAnyOn(caller)
                 && !strand.deps.any((shard, _) -> !site.serves(shard))) {
             return settle(strand);
@@ -53,15 +61,9 @@ final class Causality {
         return true;
     }
 
-    /**
-     * Nobody waits by choice while others may queue behind it, inside an object that could give it more to wait for, or
-     * where a notice costs no packet of its own.
-     */
-    private boolean canSpareAWait(Strand strand) {
-        return strand.contended == 0
-                && strand.held == null
-                && strand.frame == null
-                && (strand.vigil != null || !site.notices.shareLinks());
+    /** Nobody waits by choice while others may queue behind it, or where a notice costs no packet of its own. */
+    private boolean canSpareAWait(Strand strand, long peer) {
+        return strand.contended == 0 && strand.held == null && site.notices.isQuiet(peer);
     }
 
     boolean isHot(int shard, Ref ref) {
@@ -150,13 +152,9 @@ final class Causality {
 
     /** A step: done once everything that the strand has seen is saved. */
     boolean settle(Strand strand) {
-        return settle(strand, Need.URGENT);
-    }
-
-    private boolean settle(Strand strand, Need need) {
         strand.deps = strand.deps.filter(site.ledger.unsaved);
         failIfVoid(strand);
-        return site.ledger.decided(strand, strand.deps, need);
+        return site.ledger.decided(strand, strand.deps);
     }
 
     boolean hasNothingOpen(Strand strand, Cell cell) {

@@ -28,7 +28,7 @@ final class Ledger {
     enum Need {
         /** It cannot go on without them, so their batches must leave now. */
         URGENT,
-        /** It waits by choice, and does not spend messages on it. */
+        /** It only keeps clear of records that are slow, which questions would not speed up. */
         PATIENT
     }
 

@@ -59,13 +59,9 @@ final class SaveNotices {
         }
     }
 
-    /** Whether this member's heads mostly take a few busy links. */
-    boolean shareLinks() {
-        return busyShare > 0.75;
-    }
-
-    boolean isInBurst(long peer) {
-        return wasUsedWithin(peer, loop.nanoTime(), BURST_NANOS);
+    /** False if this member's heads mostly take a few busy links, or if one has only just taken this. */
+    boolean isQuiet(long peer) {
+        return busyShare < 0.75 && !wasUsedWithin(peer, loop.nanoTime(), BURST_NANOS);
     }
 
     private boolean wasUsedWithin(long peer, long now, long nanos) {

@@ -53,6 +53,34 @@ class OverlappedSavesTest {
     }
 
     @Test
+    void aCallOnAQuietLinkWaitsForItsSavesUnlessOthersQueueBehindIt() throws Exception {
+        for (boolean holds : new boolean[] {true, false}) {
+            try (LoneNode node = new LoneNode()) {
+                node.handOver();
+                Deps unsaved = Deps.of(0, Stamp.of(1, 100));
+                node.threads.start(
+                        null,
+                        () -> {
+                            node.underLock(site -> {
+                                Strand strand = site.runtime.strand();
+                                strand.deps = unsaved;
+                                strand.contended = holds ? 1 : 0;
+                            });
+                            return node.threads.call(COUNTER, Reply.EMPTY);
+                        },
+                        _ -> Reply.EMPTY);
+                if (!holds) {
+                    node.next(Message.AskSaved.class);
+                    assertThat(node.hasSent(Call.class)).isFalse();
+                    node.hear(new TellSaved(new long[] {0, unsaved.stamp(0)}));
+                }
+                assertThat(((Call) node.next(Call.class)).baggage().deps().size())
+                        .isEqualTo(holds ? 1 : 0);
+            }
+        }
+    }
+
+    @Test
     void aReaderDependsOnTheUnsavedWriteOfAnObjectThatHasLeftTheHeap() throws Exception {
         try (LoneNode node = new LoneNode()) {
             prepareUnsavedWrite(node);

@@ -80,7 +80,8 @@ final class OtherThreads {
         try (var _ = loop.lock()) {
             strand.checkAlive();
             Deps seen = strand.deps.union(strand.inherited);
-            return (frame == null ? seen : seen.union(frame.cell.seen)).filter(strand.site.ledger.unsaved);
+            return (frame == null ? seen : seen.union(frame.cell.seen).union(frame.cell.lent))
+                    .filter(strand.site.ledger.unsaved);
         }
     }
 

@@ -10,6 +10,10 @@ import dev.weft.local.Installation;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +90,28 @@ class EmbeddedTest {
         }
     }
 
+    static final class SocketClient {
+        private SocketClient() {}
+
+        public static void main(String[] args) throws Exception {
+            try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                    Socket socket = new Socket(silent.getInetAddress(), silent.getLocalPort());
+                    Session _ = Weft.connect(Path.of(args[0]))) {
+                socket.setSoTimeout(50);
+                Weft.start(() -> {
+                            Thread.currentThread().interrupt();
+                            try {
+                                return socket.getInputStream().read();
+                            } catch (IOException e) {
+                                System.out.println(e.getMessage() + ", closed " + socket.isClosed());
+                                return -1;
+                            }
+                        })
+                        .join();
+            }
+        }
+    }
+
     @BeforeAll
     static void startCluster() throws InterruptedException {
         cluster = TestCluster.start("embedded", 3);
@@ -115,6 +141,14 @@ class EmbeddedTest {
     void connectsLeavesAndConnectsAgain() throws Exception {
         try (Command client = client(true, cluster.dir().toString())) {
             assertThat(client.awaitSuccess()).containsSubsequence("balance 11 true", "balance 22 true");
+        }
+    }
+
+    @Test
+    void anInterruptLeavesASocketOpen() throws Exception {
+        try (Command client =
+                client(true, SocketClient.class, List.of(), cluster.dir().toString())) {
+            assertThat(client.awaitSuccess()).contains("Read timed out, closed false");
         }
     }
 

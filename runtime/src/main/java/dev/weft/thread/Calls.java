@@ -93,7 +93,7 @@ final class Calls {
             Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
             strand.outcall = call;
             int delay = route.delayMillis();
-            strand.deps = strand.deps.filter(site.ledger.unsaved);
+            strand.deps = site.ledger.unsavedOf(strand.deps);
             Baggage baggage = strand.depart();
             sendHead(
                     strand,

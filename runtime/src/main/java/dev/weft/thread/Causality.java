@@ -48,7 +48,7 @@ final class Causality {
      */
     boolean mayReturn(Strand strand, long caller) {
         Ledger ledger = site.ledger;
-        strand.deps = strand.deps.filter(ledger.unsaved);
+        strand.deps = ledger.unsavedOf(strand.deps);
         if (!strand.deps.isEmpty()
                 && strand.frame == null
                 && (strand.vigil != null || canSpareAWait(strand, caller))
@@ -110,11 +110,11 @@ final class Causality {
         }
         Ledger ledger = site.ledger;
         boolean busyWithIt = cell.saver == strand || cell.maker == strand;
-        Deps both = strand.deps.union(there).filter(ledger.unsaved);
+        Deps both = ledger.unsavedOf(strand.deps).union(ledger.unsavedOf(there));
         if (strand.activeIn == cell || busyWithIt) {
             share(strand, cell, both);
         }
-        Deps doubtful = both.filter(ledger.doubtful);
+        Deps doubtful = ledger.doubtfulOf(both);
         if (doubtful.any(ledger.lost)) {
             repair(cell);
             failIfVoid(strand);
@@ -152,7 +152,7 @@ final class Causality {
 
     /** A step: done once everything that the strand has seen is saved. */
     boolean settle(Strand strand) {
-        strand.deps = strand.deps.filter(site.ledger.unsaved);
+        strand.deps = site.ledger.unsavedOf(strand.deps);
         failIfVoid(strand);
         return site.ledger.decided(strand, strand.deps);
     }

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Stamp;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -13,10 +14,15 @@ import java.util.Arrays;
 final class Deps implements Writable {
     static final Deps NONE = new Deps(new long[0], 0);
 
-    /** Pairs of a shard and a stamp, sorted by both. */
+    private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** Pairs of a {@linkplain #key key} and a stamp, sorted by key. */
     private final long[] pairs;
 
     private final int size;
+
+    /** A cache for {@link Ledger#unsavedOf}: what the ledger knew when it last found every entry unsaved, or 0. */
+    long checkedAt;
 
     /** Chooses entries. */
     interface Filter {
@@ -29,7 +35,12 @@ final class Deps implements Writable {
     }
 
     static Deps of(int shard, long stamp) {
-        return new Deps(new long[] {shard, stamp}, 1);
+        return new Deps(new long[] {key(shard, stamp), stamp}, 1);
+    }
+
+    /** Entries of one shard and term have the same key. */
+    private static long key(int shard, long stamp) {
+        return (long) shard << 32 | Stamp.term(stamp);
     }
 
     static Deps read(In in) {
@@ -37,16 +48,40 @@ final class Deps implements Writable {
         if (size == 0) {
             return NONE;
         }
+        int at = in.skip(Math.multiplyExact(size, ENTRY_BYTES));
         long[] pairs = new long[2 * size];
-        for (int i = 0; i < pairs.length; i += 2) {
-            pairs[i] = in.count();
-            pairs[i + 1] = Stamp.of(in.count(), in.varint());
+        for (int i = 0; i < pairs.length; i += 2, at += ENTRY_BYTES) {
+            pairs[i + 1] = Bytes.i64(in.array(), at + Integer.BYTES);
+            pairs[i] = key(Bytes.i32(in.array(), at), pairs[i + 1]);
         }
         return new Deps(pairs, size);
     }
 
+    /** For messages, where time counts for more than size. */
     @Override
     public void write(Out out) {
+        out.varint(size);
+        for (int i = 0; i < size; i++) {
+            out.i32(shard(i)).i64(stamp(i));
+        }
+    }
+
+    static Deps readStored(In in) {
+        int size = in.count();
+        if (size == 0) {
+            return NONE;
+        }
+        long[] pairs = new long[2 * size];
+        for (int i = 0; i < pairs.length; i += 2) {
+            int shard = in.count();
+            pairs[i + 1] = Stamp.of(in.count(), in.varint());
+            pairs[i] = key(shard, pairs[i + 1]);
+        }
+        return new Deps(pairs, size);
+    }
+
+    /** Part of the stored format. */
+    void writeStored(Out out) {
         out.varint(size);
         for (int i = 0; i < size; i++) {
             out.varint(shard(i)).varint(Stamp.term(stamp(i))).varint(Stamp.index(stamp(i)));
@@ -62,23 +97,22 @@ final class Deps implements Writable {
     }
 
     int shard(int index) {
-        return (int) pairs[2 * index];
+        return (int) (pairs[2 * index] >>> 32);
     }
 
     long stamp(int index) {
         return pairs[2 * index + 1];
     }
 
-    /** Entries of one shard and term have the same key. */
     private long key(int index) {
-        return index == size ? Long.MAX_VALUE : pairs[2 * index] << 32 | Stamp.term(stamp(index));
+        return index == size ? Long.MAX_VALUE : pairs[2 * index];
     }
 
     Deps union(Deps other) {
-        if (other == this || covers(other)) {
+        if (other == this || other.size == 0 || covers(other)) {
             return this;
         }
-        if (other.covers(this)) {
+        if (size == 0 || other.covers(this)) {
             return other;
         }
         long[] merged = new long[2 * (size + other.size)];
@@ -86,13 +120,18 @@ final class Deps implements Writable {
         for (int i = 0, j = 0; i < size || j < other.size; length += 2) {
             long mine = key(i);
             long theirs = other.key(j);
-            merged[length] = Math.min(mine, theirs) >>> 32;
+            merged[length] = Math.min(mine, theirs);
             merged[length + 1] = Math.max(mine <= theirs ? stamp(i++) : 0, theirs <= mine ? other.stamp(j++) : 0);
         }
-        return new Deps(merged, length / 2);
+        Deps union = new Deps(merged, length / 2);
+        union.checkedAt = checkedAt == other.checkedAt ? checkedAt : 0;
+        return union;
     }
 
     private boolean covers(Deps other) {
+        if (size < other.size) {
+            return false;
+        }
         for (int i = 0, j = 0; j < other.size; j++) {
             while (key(i) < other.key(j)) {
                 i++;
@@ -120,7 +159,7 @@ final class Deps implements Writable {
     Deps beyond(Deps other) {
         int[] at = {0};
         return filter((shard, stamp) -> {
-            long key = (long) shard << 32 | Stamp.term(stamp);
+            long key = key(shard, stamp);
             while (other.key(at[0]) < key) {
                 at[0]++;
             }
@@ -146,11 +185,15 @@ final class Deps implements Writable {
     }
 
     boolean any(Filter filter) {
-        for (int i = 0; i < size; i++) {
-            if (filter.keeps(shard(i), stamp(i))) {
-                return true;
-            }
+        return first(filter, 0) < size;
+    }
+
+    /** The index of the first entry from there on that the filter keeps, or the size. */
+    int first(Filter filter, int from) {
+        int index = from;
+        while (index < size && !filter.keeps(shard(index), stamp(index))) {
+            index++;
         }
-        return false;
+        return index;
     }
 }

@@ -39,7 +39,7 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
         List<Version> versions = List.of();
         Deps recorded = Deps.NONE;
         for (In in = new In(stored, length, trailer); in.remaining() > 0; ) {
-            Deps added = Deps.read(in).filter(unsaved);
+            Deps added = Deps.readStored(in).filter(unsaved);
             if (added.isEmpty() && versions.isEmpty()) {
                 in.skip(in.count());
             } else {
@@ -54,7 +54,7 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
     byte[] encode() {
         Out trailer = new Out(4 + 96 * versions.size());
         for (int i = 0; i < versions.size(); i++) {
-            versions.get(i).added.write(trailer);
+            versions.get(i).added.writeStored(trailer);
             trailer.bytes(versions.get(i).undo);
         }
         trailer.i32(trailer.size());

@@ -101,7 +101,7 @@ final class Ledger {
     final Deps.Filter lost = new Test(Trait.LOST);
 
     /** Of unsaved records, those that are lost or may well be. */
-    final Deps.Filter doubtful = new Test(Trait.DOUBTFUL);
+    private final Deps.Filter doubtful = new Test(Trait.DOUBTFUL);
 
     private final Site site;
     private final Int2ObjectLinkedOpenHashMap<Watch> watches = new Int2ObjectLinkedOpenHashMap<>();
@@ -114,6 +114,9 @@ final class Ledger {
 
     private long termsEpoch;
     private int slowShards;
+
+    /** Counts the changes to what is known here. */
+    private long knowledge = 1;
 
     /** The last saved stamp of terms that are over, by {@link #termKey}. */
     private final Long2LongOpenHashMap cuts = new Long2LongOpenHashMap();
@@ -151,6 +154,21 @@ final class Ledger {
     /** Runs whenever some record's fate may have become known. */
     void onNews(Runnable listener) {
         onNews = listener;
+    }
+
+    Deps unsavedOf(Deps deps) {
+        if (deps.isEmpty() || deps.checkedAt == knowledge) {
+            return deps;
+        }
+        Deps kept = deps.filter(unsaved);
+        if (!kept.isEmpty()) {
+            kept.checkedAt = knowledge;
+        }
+        return kept;
+    }
+
+    Deps doubtfulOf(Deps records) {
+        return records.any(doubtful) ? records.filter(doubtful) : Deps.NONE;
     }
 
     private Fate fate(int shard, long stamp) {
@@ -353,6 +371,7 @@ final class Ledger {
     }
 
     private void learn(int shard, long stamp) {
+        knowledge++;
         long older = Math.min(stamp, saved[shard]);
         saved[shard] = Math.max(stamp, saved[shard]);
         if (older != 0 && Stamp.term(older) != Stamp.term(saved[shard])) {
@@ -405,6 +424,7 @@ final class Ledger {
 
     private void readTerms() {
         ShardMap map = site.view().shards();
+        knowledge++;
         termsEpoch = site.view().epoch();
         if (terms.length != map.count()) {
             saved = new long[map.count()];

@@ -26,7 +26,20 @@ final class SaveNotices {
 
     private static final int LINK_SLOTS = 1024;
 
-    private record Notice(long peer, Deps deps, long sinceNanos) {}
+    private static final class Notice {
+        final long peer;
+        final Deps deps;
+        final long sinceNanos;
+
+        /** This many of the first entries are known to be decided. */
+        int decided;
+
+        Notice(long peer, Deps deps, long sinceNanos) {
+            this.peer = peer;
+            this.deps = deps;
+            this.sinceNanos = sinceNanos;
+        }
+    }
 
     private final Loop loop;
     private final Ledger ledger;
@@ -85,7 +98,8 @@ final class SaveNotices {
         int kept = 0;
         for (int i = 0; i < owed.size(); i++) {
             Notice notice = owed.get(i);
-            if (notice.deps.any(ledger.open)) {
+            notice.decided = notice.deps.first(ledger.open, notice.decided);
+            if (notice.decided < notice.deps.size()) {
                 owed.set(kept++, notice);
             } else {
                 ledger.tell(notice.peer, notice.deps);

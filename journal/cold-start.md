@@ -45,6 +45,46 @@ adds to the one above.
 The aim was 100 ms, and was missed. What is left has no single cause: the cores are full for the first 8 s, and the kernel
 keeps a loop off them for 50 to 100 ms of a turn that needs 20. An interrupt meets up to four turns.
 
+## Method profiles
+
+After a kill the survivors compiled their hot code again, with 2 cores for 10 s. The trial cluster now runs a load for 10 s and loses
+a node halfway, and nodes start with the profiles of one that survived. `peak` at 3,000 plans a second on 6 nodes, three clusters
+side by side on a shared machine, one run. The figures are the cores that the nodes' optimising compilers took.
+
+| | first 10 s | second 10 s | before the kill | 10 s after it |
+| --- | --- | --- | --- | --- |
+| no profiles | 2.06 | 1.98 | 0.34 | 1.12 |
+| profiles | 2.37 | 1.10 | 0.14 | 0.64 |
+| profiles, and the JDK's own limits on traps and inlining | 2.47 | 2.37 | 3.24 | 3.81 |
+
+So those limits stay. The 58 options that kept named methods from being inlined went: in another pair, with profiles, the compiler took 0.50
+cores after the kill with them and 0.61 without, and a plan cost the same. The slowest error was 0.5 s against 1.8, but like runs
+without them gave 0.7 to 1.9. A prefetch instruction and two settings of the compilers' queue went too: on 6 full cores a plan cost 798 and
+817 µs without them, against 825 and 804.
+
+Preparing takes 10 s longer. Clients get no profiles, since a node's would tell them that their own paths never run. The
+application's classes get none either, because the cache holds only what the JDK's own loaders load.
+
+## Hundreds of slow nodes
+
+At Kestrel's rate each of 400 nodes runs a given method a few times a second. Loops that never return stayed interpreted for minutes.
+Side by side at 7.5 plans a second for each node, one run each, as the carrier's CPU for a wake-up:
+
+| | against the quick compiler with the JDK's thresholds | kept |
+| --- | --- | --- |
+| thresholds of 60 calls and 1,000 turns of a loop | 101 µs against 110 | yes, with 2,000 turns |
+| the serial collector | 105 against 110, and 60 MB less for each node | no: its pauses grow with the heap |
+| more inlining in the quick compiler | 139 against 133 | no |
+| the optimising compiler, after 100 s and with low thresholds | 95 against 133 | no |
+| the same with profiles and the usual thresholds, after 45 s | 93 against 112, but compiling still took over three times what it saved | no |
+
+Such a node still spent its first minute compiling, just as the load began. Now it compiles every method of the trial run while
+it starts, which costs 0.5 CPU-seconds and 5 MB. On 8 nodes side by side, the compilers took 0.05 cores against 0.27 in the load's first 6 s,
+and 0.012 against 0.034 after a kill. With the optimising compiler the same would cost about 6 s at every start.
+
+The optimising compiler would win after some minutes. A machine with more nodes than cores still goes without it, since its
+first minute is when such a cluster has least to spare.
+
 ## What went wrong
 
 - The lower priority was first the default. Where processes share one scheduling group, as under systemd, it made the

@@ -74,6 +74,36 @@ path, which under Shenandoah rewrites its stack and then returns one frame at a 
 - Nodes under one load doubled their heaps at the same moment, and their cycles together made `peak`'s slowest plans.
   Hence the random delay.
 
+## Memory against cores
+
+At `peak` on 8 nodes a node allocates about 70 MB a second and keeps about 160 MB, a quarter of it parked stacks. A cycle copies half
+of that, whatever the garbage. Five clusters ran side by side on an otherwise idle guest, each on 6 cores, which they filled.
+Two runs, with a kill:
+
+| growth that ends a rest | collector's cores | CPU a plan, µs | all processes resident, GB |
+| --- | --- | --- | --- |
+| 400 MB, about what is kept | 0.45, 0.50 | 770, 776 | 13.6, 14.0 |
+| 192 MB | 0.76, 0.76 | 825, 804 | 12.3, 12.7 |
+| 192 MB, generational | 0.68, 0.80 | 816, 821 | 13.1, 13.8 |
+
+The aim was 8 GB, and was missed. Each gigabyte saved costs a quarter of a core, and cores are what users pay for. Generations do
+not help, since the parked threads are young and survive. What would help is allocating less.
+
+## An idle JVM
+
+400 idle nodes took 5.1 cores, for 80,000 wake-ups a second.
+
+| a node's thread | wake-ups a second | cure | now |
+| --- | --- | --- | --- |
+| the JVM's periodic task | 107 | Shenandoah's pacing enrols a task that runs every 10 ms, even with no cycle under way. It is off | 10, for counters that no option stops |
+| the collector's control thread | 50 | it sleeps 100 to 400 ms, and a cycle starts that much later | 2.5 |
+| `HeapKeeper` | 10 | it looks again when half of the room should be gone | 1 |
+| the monitor deflater | 4 | every 5 s | 0.2 |
+| the carrier | 17 | ticks that stop when nothing is pending, and fewer renewals | 5 |
+
+They now take 0.78 cores with their controllers and console, on an otherwise idle guest. Without pacing, a process that outruns a cycle
+near its heap's limit stops until the cycle is over.
+
 ## A JDK race
 
 Once, in about a hundred starts, `invokeExact` threw "handle's method type (Identity)Object but found (Identity)Object"

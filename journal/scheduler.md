@@ -9,8 +9,8 @@ sleep in a class initialiser, and none of that may delay a lease or an interrupt
 ## Decision
 
 - One carrier, the leader, alternates between sockets and ready threads, in batches of at most 1 ms.
-- Netty's loop runs on a virtual thread. Netty sees one owner while leadership moves between carriers, and no carrier
-  ever blocks on the loop lock.
+- The leader serves the sockets itself, between threads. Leadership moves only while a thread runs, so two carriers never do so
+  at once. A virtual thread once did this, so that Netty's channels saw one owner (`links.md`).
 - A thread that uses up its slice goes to a second queue that only helper carriers serve. The kernel shares the cores
   between leader and helpers, so there is no fairness rule to tune.
 - Helpers also take ready threads while the mean stretch is over 60 µs. Each stretch counts for at most 500 µs, so a
@@ -40,6 +40,20 @@ A scratch benchmark on a busy shared AMD EPYC guest, JDK 25.0.3, one run each.
 A spinner is known only once it has used a slice, so a burst of new ones holds up the ready queue: 200 took 1.1 s to
 start on one core, and 0.25 s on four. Halving the watchdog's tick during a burst changed little (1.0 s and 0.27 s).
 Sockets and timers are served between them.
+
+On a node with little to do, the watchdog's look every 8 ms was a fifth as many wake-ups as the messages made. It now looks every
+40 ms until it has caught a thread, so the first spinner or blocked thread after a calm spell keeps the leader for up to that long.
+
+Pacing the batches of nodes that get only a few hundred messages a second was tried, so that each wake-up would serve several. 20 nodes at
+150 plans a second, three clusters on the same 6 cores, one run:
+
+| longest gap | carriers' cores | p50, ms |
+| --- | --- | --- |
+| none | 0.88 | 91 |
+| 4 ms | 0.81 | 124 |
+| 10 ms | 0.73 | 208 |
+
+A plan waits for the gap at each of about 16 hops, which is too dear for a tenth of the CPU. Only busy loops are paced.
 
 ## Found in the JDK's source
 

@@ -24,7 +24,7 @@ public final class JvmPriorities {
     private static final long WINDOW_NANOS = 5_000_000_000L;
 
     private static final int WARM_SHARE = 20;
-    private static final long LOOK_NANOS = 2_000_000_000L;
+    private static final long LOOK_NANOS = 5_000_000_000L;
     private static final Path PROCESS = Path.of("/proc/self");
 
     private JvmPriorities() {}

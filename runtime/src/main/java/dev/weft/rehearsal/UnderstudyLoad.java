@@ -111,6 +111,7 @@ public class UnderstudyLoad {
     }
 
     /** Its release may have been lost in the crash, so it waits only once. */
+    @SuppressWarnings("WaitNotInLoop")
     private synchronized long await(long id) throws InterruptedException {
         if (!released.containsKey(id)) {
             wait(2_000);

@@ -59,19 +59,19 @@ final class Batches {
         List<Case> cases = IntStream.range(firstSeed, firstSeed + size)
                 .mapToObj(seed -> new Case(seed, doomed, other))
                 .toList();
-        String victim = node(doomed);
         each(cases, Case::play);
-        assertThat(node(doomed)).as("the doomed shard stays where it was").isEqualTo(victim);
+        String victim = node(doomed);
+        each(cases, each -> each.prepareFor(victim));
         cases.stream()
                 .filter(each -> !faults.containsKey(each.seed))
                 .forEach(each -> each.startLastCalls(CRASH_MILLIS));
         Faults.kill(victim);
         each(cases, Case::afterTheCrash);
         restart(victim);
-        victim = node(other);
-        Faults.kill(victim);
+        String second = node(other);
+        Faults.kill(second);
         each(cases, Case::check);
-        restart(victim);
+        restart(second);
         for (Case each : cases) {
             acknowledged += each.acknowledged;
             refusedEscapes += each.refusedEscapes;

@@ -63,6 +63,7 @@ final class Case {
     private List<Change> slowChanges = List.of();
     private LogicalThread<Boolean> slowCall;
     private boolean swapped;
+    private boolean crashesHere;
 
     /**
      * The tokens of calls that have failed. Their tasks may still add them, and their undoing may fail other threads, so no
@@ -111,7 +112,6 @@ final class Case {
             hold(false);
             end(random.nextBoolean());
             if (inDoubt != 0) {
-                holder = null;
                 return;
             }
         }
@@ -367,6 +367,7 @@ final class Case {
         } else {
             requireHolderGets(RefusedError.class);
         }
+        holder = null;
         afterTheHold(releases);
     }
 
@@ -411,6 +412,16 @@ final class Case {
 
     // The crash, and after
 
+    /** A shard may have moved since the case was planned. A holder that the crash would miss releases instead. */
+    void prepareFor(String victim) throws Exception {
+        crashesHere = depot.node().equals(victim);
+        if (holder != null
+                && !crashesHere
+                && !(ending == Ending.DIES && doomed.node().equals(victim))) {
+            end(true);
+        }
+    }
+
     /** These calls are spread over the moment of the crash. */
     void startLastCalls(int overMillis) {
         if (inDoubt == 0 && random.nextInt(3) == 0) {
@@ -420,13 +431,14 @@ final class Case {
 
     void afterTheCrash() throws Exception {
         story.add("a node crashes");
-        boolean undone = holder != null && (ending == Ending.DIES || ending == Ending.LOSES_ITS_NODE);
-        join(List.of(), lastCalls, undone);
-        if (undone) {
+        join(List.of(), lastCalls, holder != null || crashesHere);
+        if (holder != null) {
             requireHolderGets(ThreadFailedError.class);
             afterTheHold(false);
+        } else if (crashesHere) {
+            check();
         }
-        if (inDoubt == 0 && ending != Ending.LOSES_ITS_NODE && random.nextBoolean()) {
+        if (inDoubt == 0 && !crashesHere && random.nextBoolean()) {
             callBeside(add(pick(List.of(Route.values()))));
         }
     }

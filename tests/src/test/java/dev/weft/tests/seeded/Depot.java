@@ -104,6 +104,10 @@ class Depot {
         return field == 0 ? first : field == 1 ? second.get("only") : third[0];
     }
 
+    String node() {
+        return Weft.nodeName();
+    }
+
     void publish(int field) {
         outside().containers.put(field, container(field));
     }

@@ -12,11 +12,13 @@ import dev.weft.tests.seeded.Change.Route;
 import dev.weft.tests.seeded.Change.Verb;
 import dev.weft.tests.seeded.Depot.Order;
 import dev.weft.tests.seeded.Depot.Then;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -156,7 +158,12 @@ final class Case {
 
     private boolean tell(List<Change> changes, Then then) throws Exception {
         story.add("holder: " + changes + ", then " + then);
-        return depot.tell(new Order(changes, then));
+        try {
+            return depot.tell(new Order(changes, then));
+        } catch (TimeoutException e) {
+            holder.join(Duration.ZERO); // it may have failed
+            throw e;
+        }
     }
 
     private Change add(Route route) {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *       the change came before the claim, and so before the save that first has the part.
  *   <li>A change by the owner marks the fields that lead to the part, so it is saved as any other write.
  *   <li>A claim outlasts its body and an undoing, so a change to the object that was left behind is refused. It ends only
- *       when the owner is deleted, or has been saved whole without the part.
+ *       when the owner is deleted, or has been saved whole without the part, or has it in its state again.
  * </ol>
  *
  * <p>Nothing here may block. A thread that has left its carrier is kept off it while its object is saved, and the saver
@@ -111,7 +111,7 @@ final class Parts {
         }
         Owner owner = Objects.requireNonNull(identity.owner);
         if (!owner.walked && !identity.constructing) {
-            claimAll(identity, owner, null);
+            claimAll(identity, owner);
         }
     }
 
@@ -148,7 +148,7 @@ final class Parts {
     /** Comes before any save of the body. Returns what to tell {@link #savedWhole}. */
     static long saving(Identity identity) {
         Owner owner = identity.owner;
-        return owner == null ? 0 : claimAll(identity, owner, null);
+        return owner == null ? 0 : claimAll(identity, owner);
     }
 
     /** The saved state now has only the parts that this walk met. */
@@ -172,7 +172,7 @@ final class Parts {
         Owner before = identity.owner;
         if (before != null) {
             Owner owner = new Owner(identity.ref, identity);
-            claimAll(identity, owner, before);
+            claimAll(identity, owner);
             identity.owner = owner;
             before.identity.clear();
         }
@@ -184,7 +184,7 @@ final class Parts {
 
     /** Nobody may change the value of this constant. */
     static void freeze(Field constant, @Nullable Object value) {
-        new Walk(new Owner(constant, null), 0, null).claimFrom(value, 0);
+        new Walk(new Owner(constant, null), 0).claimFrom(value, 0);
     }
 
     /** Comes before the value is stored in the target, which may be a body, a part or a view of one. */
@@ -228,7 +228,7 @@ final class Parts {
      * The claims outlast one save, which may come before the store.
      */
     private static void claimAttached(Object root, Owner owner, long fields) {
-        Walk walk = new Walk(owner, owner.walks.get() + 1, null);
+        Walk walk = new Walk(owner, owner.walks.get() + 1);
         Reachable.walk(root, value -> {
             Claim claim = CLAIMS.get(value);
             if (Immutables.isAtom(value) || (claim != null && isCurrent(claim))) {
@@ -243,9 +243,9 @@ final class Parts {
         return claim.rival != null || claim.walk >= claim.owner.oldestWalk;
     }
 
-    private static long claimAll(Identity identity, Owner owner, @Nullable Owner before) {
+    private static long claimAll(Identity identity, Owner owner) {
         Object body = Objects.requireNonNull(identity.body);
-        Walk walk = new Walk(owner, owner.walks.incrementAndGet(), before);
+        Walk walk = new Walk(owner, owner.walks.incrementAndGet());
         for (Root root : ROOTS.get(body.getClass())) {
             walk.claimFrom(root.getter.apply(body), root.mask);
         }
@@ -257,17 +257,15 @@ final class Parts {
     private static final class Walk {
         private final Owner owner;
         private final long number;
-        private final @Nullable Owner before;
 
         /** The last other owner that was met, and what it holds now. */
         private @Nullable Owner other;
 
         private Set<Object> others = Set.of();
 
-        Walk(Owner owner, long number, @Nullable Owner before) {
+        Walk(Owner owner, long number) {
             this.owner = owner;
             this.number = number;
-            this.before = before;
         }
 
         void claimFrom(@Nullable Object root, long mask) {
@@ -300,7 +298,8 @@ final class Parts {
                 return;
             } else if (last == owner) {
                 claim.renew(number, mask);
-            } else if (!((last == before || !isHeld(claim, part)) && claim.takeOver(last, owner, number, mask))) {
+            } else if (!((last.name.equals(owner.name) || !isHeld(claim, part))
+                    && claim.takeOver(last, owner, number, mask))) {
                 claim.rival = owner;
             }
         }
@@ -389,10 +388,28 @@ final class Parts {
                 }
             }
         }
+        if (rival == null && isBack(claim, part)) {
+            return admit(claim, part);
+        }
         if (isInCodec()) {
             return true;
         }
         throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));
+    }
+
+    /** The object may have attached a part again that it had before an undoing or a load. It then takes the claim over. */
+    private static boolean isBack(Claim claim, Object part) {
+        Owner last = claim.owner;
+        Frame frame = ObjectSpace.frame();
+        if (frame == null || !frame.hasBody() || !frame.ref().equals(last.name)) {
+            return false;
+        }
+        Identity identity = Identity.require(frame.body());
+        Owner owner = identity.owner;
+        if (owner != null && owner != last && partsNow(identity).contains(part)) {
+            claimAll(identity, owner);
+        }
+        return claim.owner != last;
     }
 
     /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. */
@@ -409,13 +426,13 @@ final class Parts {
                     + Statics.mutable(constant.getName());
         }
         String what = "A " + part.getClass().getTypeName() + " may not be changed here: ";
-        if (rival != null && !rival.name.equals(owner.name)) {
+        if (rival != null) {
             return what + "both " + owner.name + " and " + rival.name + " have it in their state, as after taking it"
                     + " from a static. Each saves a copy of its own, so they would drift apart. Give each a copy, keep the"
                     + " value in a shared object, or make the field transient if it is only a cache.";
         }
         Frame frame = ObjectSpace.frame();
-        if (rival != null || live == null || (frame != null && frame.ref().equals(owner.name))) {
+        if (live == null || (frame != null && frame.ref().equals(owner.name))) {
             return what + "it was in the state of " + owner.name + ", which has since moved, been loaded afresh or had"
                     + " writes undone, so the change could not be saved. Give statics and other threads a copy, and make"
                     + " the change in a method of the object.";

@@ -43,6 +43,11 @@ The safety argument is at the top of `objects.Parts`.
   saved it. So a look that finds nothing is repeated after the change, behind a fence. The two flags that switch the
   barrier on for a process and for a class are plain reads, so that compiled loops stay fast. That leaves open a store
   which races, within nanoseconds, with the first claim ever of its class.
+- **Claiming at saves alone was wrong.** A part that a holder had just attached had no claim, so a stranger changed it
+  unseen, and the undoing lost that write. Now a value is claimed before it is stored. Only the JDK's own new nodes wait
+  for the next save, so `setValue` on an entry that an unreleased hold has added is not yet refused.
+- **No monitors.** The table first had one. A thread that queued for it left its carrier, a save then kept it off, and the
+  saver needed the same monitor. The seeded cases hung within 1,000 seeds.
 - **Saving runs application code.** A key's `hashCode` may cache its result, on a thread that is in no frame of the owner.
 - **`batch = pending; pending = new ArrayList<>(); queue.put(batch)`** is legal, but the worker may get the batch before
   the save that ends its claim. So a refusal is first checked against the live state.
@@ -51,9 +56,40 @@ The safety argument is at the top of `objects.Parts`.
 - **Caches in shared values** are refused unless their field is transient. No test of a method's shape can tell
   `if (hash == 0) hash = …` from `if (id == 0) id = next()`, and a wrong guess loses a write.
 
+## Cost
+
+`WeavingBenchmark` with the barrier on, as woven time over plain, on a loaded machine:
+
+| Step | Matrix product | Short-lived objects |
+| --- | --- | --- |
+| A look at each store, with the last target of a loop remembered | 44 | 4.1 |
+| A target that cannot vary is looked at outside its loop; no look-up for an object without a hash | 1.9 | 3.2 |
+| That test of the header inlined in the hook | 1.5 | 2.1 |
+| The same without the fence, which was not kept | 1.4 | 1.8 |
+
+Each save of a body with claims also walks its state once more.
+
+## What the seeded cases found
+
+`SeededTest` judges real objects by a model of the documented rule. The merging design broke it in 611 of 1,000 cases. In
+the first version of this design and of the [new rule](unlocked-writes.md), besides the two faults above:
+
+- A task whose writes an undoing had taken, and which was failed for it, still ended normally or completed its future. So
+  its caller acknowledged a lost write, in 21 of 4,000 cases.
+- A value that was claimed just before an undoing, and stored just after, could never be changed again.
+
+The model was wrong too, three times. A `wait` ends a hold, so its tasks go free. A holder's mutator that changes nothing
+leaves nothing to keep. And a failed call's own undoing may fail later calls, so a case makes none after it.
+
 ## Constants of libraries
 
 Guava's, Vavr's and Eclipse's immutable collections hold arrays, cached views and even mutable maps, so no look at their
 fields proves them immutable, and a list of their names never ends. A shared class's constant that looks like a value is
 accepted and claimed for nobody, so any change to it is refused. One with concurrent or process-bound parts, such as a
 mapper or a pool, is still refused at load: freezing it would also freeze the library's own singletons.
+
+## Static initialisers
+
+An error in one ruins its class until the process restarts, and any call may fail. Running the call on a thread of its
+own and retrying it would lose re-entry, and could make it take effect twice. Making initialisers repeatable would put a test
+before every use of a static. So such calls are always refused, and a thread that dies in an initialiser is woken only after it.

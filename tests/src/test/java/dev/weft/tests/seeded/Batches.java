@@ -66,6 +66,7 @@ final class Batches {
                 .filter(each -> !faults.containsKey(each.seed))
                 .forEach(each -> each.startLastCalls(CRASH_MILLIS));
         Faults.kill(victim);
+        var _ = List.of(node(doomed), node(other)); // both are served again
         each(cases, Case::afterTheCrash);
         restart(victim);
         String second = node(other);

@@ -405,9 +405,10 @@ final class Case {
         if (lateChange == null) {
             return;
         }
-        boolean made = retrying(depot::finishTheTask);
-        story.add("the task that was left behind " + (made ? "ends" : "fails"));
-        require(made || !released, "a released hold's task failed");
+        Depot.Fate fate = retrying(depot::finishTheTask);
+        boolean made = fate == Depot.Fate.ENDED;
+        story.add("the task that was left behind: " + fate);
+        require(fate != Depot.Fate.FAILED || !released, "a released hold's task failed");
         require(!made || released || lateTaskIsFree, "an undone hold's task went on");
         lateTaskIsFree = false;
         if (made) {
@@ -421,10 +422,9 @@ final class Case {
 
     /** A shard may have moved since the case was planned. A holder that the crash would miss releases instead. */
     void prepareFor(String victim) throws Exception {
-        crashesHere = depot.node().equals(victim);
-        if (holder != null
-                && !crashesHere
-                && !(ending == Ending.DIES && doomed.node().equals(victim))) {
+        boolean here = depot.node().equals(victim);
+        crashesHere = here || Weft.get(Box.class, key + " on no loan").node().equals(victim);
+        if (holder != null && !here && !(ending == Ending.DIES && doomed.node().equals(victim))) {
             end(true);
         }
     }

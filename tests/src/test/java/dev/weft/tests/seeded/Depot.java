@@ -259,20 +259,27 @@ class Depot {
         return answer;
     }
 
-    /** Lets the task that was left behind go on. Returns whether it ended normally. */
-    boolean finishTheTask() throws InterruptedException, TimeoutException {
+    enum Fate {
+        ENDED,
+        FAILED,
+        /** The depot has moved, so nobody tells the task to go on. */
+        ELSEWHERE
+    }
+
+    /** Lets the task that was left behind go on. */
+    Fate finishTheTask() throws InterruptedException, TimeoutException {
         Outside outside = outside();
         Future<?> task = outside.task;
         if (task == null) {
-            return false;
+            return Fate.ELSEWHERE;
         }
         outside.task = null;
         outside.go.countDown();
         try {
             task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
-            return true;
+            return Fate.ENDED;
         } catch (ExecutionException _) {
-            return false;
+            return Fate.FAILED;
         }
     }
 }

@@ -61,6 +61,11 @@ final class CurrentStrand {
     static void step(Strand strand) {
         if (++strand.steps > STEPS_BEFORE_PROBE) {
             Stacks.probe();
+            if (strand.mounted) {
+                // That moves its frames off the carrier's stack as parking does, which is far cheaper than more probes.
+                strand.steps = 0;
+                Thread.yield();
+            }
         }
         count(strand, 1);
     }

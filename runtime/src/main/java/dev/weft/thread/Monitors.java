@@ -27,15 +27,21 @@ final class Monitors {
             strand.await(() -> hold(strand, cell));
             site.saves.unlocked.holding(strand, cell);
         } catch (Error e) {
-            try (var _ = site.loop.lock()) {
-                strand.footprint.pop(strand.nameOf(cell));
-                withdraw(strand, cell);
-            }
+            giveUp(strand, cell);
             throw e;
         }
     }
 
-    private boolean hold(Strand strand, Cell cell) {
+    /** For a strand that has failed on its way in. */
+    void giveUp(Strand strand, Cell cell) {
+        try (var _ = site.loop.lock()) {
+            strand.footprint.pop(strand.nameOf(cell));
+            withdraw(strand, cell);
+        }
+    }
+
+    /** A step: done once the strand is the holder, and may run. */
+    boolean hold(Strand strand, Cell cell) {
         if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
             return false;
         }

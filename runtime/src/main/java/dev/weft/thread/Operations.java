@@ -25,7 +25,7 @@ final class Operations {
                 case INVOKE -> Reply.done(invoke(strand, cell, payload));
                 case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, RemoteHold.Request.read(payload)));
                 case ENTER -> {
-                    enter(strand, cell);
+                    pass(new Entry(strand, cell, true, false));
                     yield Reply.DONE;
                 }
                 case EXIT -> {
@@ -60,19 +60,24 @@ final class Operations {
 
     private byte[] invoke(Strand strand, Cell cell, byte[] request) {
         try {
-            if (!site.app.isSynchronized(cell.ref, request) || cell.holder == strand) {
-                return call(begin(strand, cell), request);
-            }
-            enter(strand, cell);
+            Entry entry =
+                    new Entry(strand, cell, site.app.isSynchronized(cell.ref, request) && cell.holder != strand, true);
             try {
-                Frame frame = begin(strand, cell);
-                byte[] reply = call(frame, request);
-                if (frame.resultRefused) {
+                Frame frame = begin(entry);
+                byte[] reply;
+                try {
+                    reply = site.app.invoke(frame, request);
+                } finally {
+                    end(frame);
+                }
+                if (frame.resultRefused && entry.holds()) {
                     site.saves.refuse(strand, cell);
                 }
                 return reply;
             } finally {
-                site.monitors.exit(strand, cell);
+                if (entry.holds()) {
+                    site.monitors.exit(strand, cell);
+                }
             }
         } catch (RuntimeException | Error e) {
             return failure(strand, e);
@@ -96,35 +101,39 @@ final class Operations {
         }
     }
 
-    private byte[] call(Frame frame, byte[] request) {
-        try {
-            return site.app.invoke(frame, request);
-        } finally {
-            end(frame);
-        }
-    }
-
     private byte[] failure(Strand strand, Throwable thrown) {
         OutOfMemory.inRuntime(thrown);
         strand.checkAlive();
         return site.app.failure(thrown instanceof Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
     }
 
-    /** The body is made first: a constructor may take the monitor, so nobody who holds it may wait for one. */
-    private void enter(Strand strand, Cell cell) {
-        make(strand, cell, () -> {});
-        site.monitors.enter(strand, cell);
-    }
-
     /** Makes a new frame, which the thread must {@link #end}. */
-    Frame begin(Strand strand, Cell cell) {
-        make(strand, cell, () -> {
-            TaskGroup.refuseIfUndone(cell.ref);
-            cell.push(strand);
-        });
-        Frame frame = Objects.requireNonNull(strand.frame);
+    Frame begin(Entry entry) {
+        pass(entry);
+        Frame frame = Objects.requireNonNull(entry.strand.frame);
         site.saves.unlocked.entered(frame);
         return frame;
+    }
+
+    private void pass(Entry entry) {
+        while (entry.stage != Entry.Stage.INSIDE) {
+            try {
+                entry.strand.await(entry);
+                if (entry.stage == Entry.Stage.SAVE) {
+                    site.saves.unlocked.holding(entry.strand, entry.cell);
+                    entry.stage = Entry.Stage.FRAME;
+                }
+            } catch (Error e) {
+                if (entry.stage == Entry.Stage.MONITOR || entry.stage == Entry.Stage.SAVE) {
+                    site.monitors.giveUp(entry.strand, entry.cell);
+                }
+                throw e;
+            }
+            if (entry.makesBody) {
+                entry.makesBody = false;
+                make(entry.strand, entry.cell);
+            }
+        }
     }
 
     /** Saves what the frame wrote without the monitor, and leaves it. */
@@ -159,32 +168,8 @@ final class Operations {
         }
     }
 
-    /** Gives the cell a body, loaded or constructed, unless it has one. Then runs the action, under the lock. */
-    private void make(Strand strand, Cell cell, Runnable then) {
-        boolean[] mine = {false};
-        strand.await(() -> {
-            if (!site.causality.meet(strand, cell)) {
-                return false;
-            }
-            if (cell.body != null && (cell.maker == null || cell.maker == strand || letsIn(cell, strand))) {
-                then.run();
-                return true;
-            }
-            if (cell.maker == strand) {
-                throw new RefusedError(cell.ref + " was called before the constructor of its superclass had begun.");
-            }
-            if (cell.maker != null) {
-                return cell.sleep(strand);
-            }
-            cell.maker = strand;
-            cell.loading = cell.history != null;
-            cell.loadCalled = false;
-            mine[0] = true;
-            return true;
-        });
-        if (!mine[0]) {
-            return;
-        }
+    /** For the cell's maker: gives it a body, loaded or constructed. */
+    private void make(Strand strand, Cell cell) {
         Object body = null;
         try {
             byte[] state = cell.state();
@@ -198,15 +183,6 @@ final class Operations {
                 cell.wakeSleepers();
             }
         }
-        make(strand, cell, then);
-    }
-
-    /**
-     * Objects that are keys in each other's collections call each other to load, and a constructor may wait for its
-     * tasks. Either would wait for ever.
-     */
-    private static boolean letsIn(Cell cell, Strand strand) {
-        return (strand.loading && cell.loading && cell.loadCalled) || TaskGroup.joinedIn(cell) != null;
     }
 
     /** The strand is about to call an object. */

@@ -217,7 +217,7 @@ public final class ThreadRuntime implements Threads {
             }
             cell = use(strand, ref, body);
             if (cell != null) {
-                frame = here.operations.begin(strand, cell);
+                frame = here.operations.begin(new Entry(strand, cell, false, true));
                 frame.visiting = true;
             }
             return frame;

@@ -39,16 +39,18 @@ final class UnlockedWrites {
 
     /** The strand has taken the monitor, and has run no code under it yet. */
     void holding(Strand holder, Cell cell) {
-        Strand first = cell.active;
-        if ((cell.unsavedFrames > 0 || (first != null && (first != holder || holder.nextActive != null)))
-                && cell.maySave(holder)
-                && hasOtherCalls(holder, cell)) {
+        if (mayHaveCalls(holder, cell) && cell.maySave(holder) && hasOtherCalls(holder, cell)) {
             try {
                 saves.save(holder, cell, new BeforeHold());
             } catch (RefusedError | RuntimeException e) {
                 // Whoever made the state unsavable may put it right, or else is refused. The calls stay unwatched.
             }
         }
+    }
+
+    static boolean mayHaveCalls(Strand holder, Cell cell) {
+        Strand first = cell.active;
+        return cell.unsavedFrames > 0 || (first != null && (first != holder || holder.nextActive != null));
     }
 
     private boolean hasOtherCalls(Strand holder, Cell cell) {

@@ -46,7 +46,7 @@ final class Dispatch {
         if (own == null) {
             return Borrowed.guard(send(target, getter, Messages.NO_ARGUMENTS), getter, use);
         }
-        own.reached |= mask;
+        own.reach(mask);
         return getter.run(own, Messages.NO_ARGUMENTS);
     }
 

@@ -248,7 +248,7 @@ public final class Hooks {
     /** A transient field's mask has all the bits. */
     public static void reached(Frame frame, long mask) {
         if ((frame.reached & mask) != mask) {
-            frame.reached |= mask;
+            frame.reach(mask);
         }
     }
 
@@ -281,14 +281,13 @@ public final class Hooks {
         }
     }
 
-    /** Whether any thread must report its changes. */
-    public static boolean isArmed() {
-        return Barrier.armed != 0;
+    public static boolean reports(Frame frame) {
+        return frame.reports();
     }
 
-    /** Before the field is given the value, if {@link #isArmed}. */
+    /** Before the field is given the value, if the frame {@link #reports}. */
     public static void assigning(@Nullable Object value, Frame frame, long mask) {
-        if (Barrier.isArmed()) {
+        if (Barrier.isArmed() || frame.isBesideHolder()) {
             frame.assigning(mask, value);
         }
     }

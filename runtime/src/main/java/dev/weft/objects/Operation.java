@@ -1,7 +1,6 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
-import dev.weft.thread.Barrier;
 import dev.weft.thread.Frame;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -89,12 +88,12 @@ public final class Operation {
         if (Modifier.isTransient(member.getModifiers()) && !isMethod()) {
             Hooks.expose(false);
         }
-        if (mask != 0 && Barrier.isArmed()) {
+        if (mask != 0 && frame.reports()) {
             frame.assigning(mask, arguments[0]);
         }
         frame.written |= mask;
         Hooks.looked(frame, looksAt);
-        frame.reached |= reaches;
+        frame.reach(reaches);
         return target.invoke(frame.body(), arguments);
     }
 

@@ -376,7 +376,7 @@ final class Parts {
             if (identity != null) {
                 Frame frame = Hooks.frameIn(identity);
                 if (frame != null) {
-                    frame.reached |= claim.fields;
+                    frame.reach(claim.fields);
                     return true;
                 }
                 if (Errand.enterIfFor(identity)) {

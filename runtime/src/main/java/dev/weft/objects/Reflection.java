@@ -43,7 +43,7 @@ final class Reflection {
             marks = marks(accessor instanceof Field field ? field : Fields.accessedBy(accessor, target.getClass()));
             MARKS.put(accessor, marks);
         }
-        frame.reached |= marks.reached;
+        frame.reach(marks.reached);
         Hooks.looked(frame, marks.written);
         if (writes && !(accessor instanceof MethodHandle getter && getter.type().parameterCount() == 1)) {
             frame.assigning(marks.written);

@@ -117,6 +117,9 @@ final class Cell {
     /** Null until a call without the monitor changes the object during this hold. */
     volatile @Nullable SharedHold sharedHold;
 
+    /** Null until a frame is {@link #list listed}. */
+    private @Nullable LinkedHashSet<Frame> listed;
+
     /** How many of its frames are watched, are {@link Frame#unsaved}, and have paused in an update. */
     int watched;
 
@@ -169,6 +172,9 @@ final class Cell {
     Frame push(Strand strand) {
         Frame frame = new Frame(strand, this, body);
         frame.group = TaskGroup.joinedIn(this);
+        if (frame.group != null) {
+            list(frame);
+        }
         hasHeirs |= !strand.inherited.isEmpty();
         frame.next = frames;
         if (frames != null) {
@@ -182,6 +188,10 @@ final class Cell {
     void pop(Frame frame) {
         Watches.end(frame);
         setUnsaved(frame, false);
+        if (frame.listed && listed != null) {
+            frame.listed = false;
+            listed.remove(frame);
+        }
         if (frame.previous == null) {
             frames = frame.next;
         } else {
@@ -206,7 +216,12 @@ final class Cell {
 
     void deactivate(Strand strand) {
         Frame frame = strand.frame;
-        if (frame != null && frame.cell == this && !frame.paused && frame.log == null && !frame.isInHold()) {
+        if (frame != null
+                && frame.cell == this
+                && !frame.paused
+                && frame.log == null
+                && frame.touched() != 0
+                && !frame.isInHold()) {
             setUnsaved(frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
         }
         if (strand.previousActive == null) {
@@ -238,13 +253,47 @@ final class Cell {
     /** Under the lock: the marks of the holder and its tasks. */
     long unreleased() {
         long marks = holder == null ? 0 : touchedBy(holder);
-        for (Frame frame = tasks == null ? null : frames; frame != null; frame = frame.next) {
+        for (Frame frame : tasks == null ? List.<Frame>of() : unsettled()) {
             marks |= frame.group == tasks ? frame.touched() : 0;
         }
         return marks;
     }
 
-    /** Under the lock: a copy. */
+    /** Under the lock. Whoever makes a frame {@link Frame#isUnsettled} lists it. */
+    void list(Frame frame) {
+        if (!frame.listed) {
+            frame.listed = true;
+            if (listed == null) {
+                listed = new LinkedHashSet<>(2);
+            }
+            listed.add(frame);
+        }
+    }
+
+    /**
+     * Under the lock: the frames that a save or a new holder must look at. Those are the listed ones, and those that may be
+     * running. All others have paused with nothing unsaved, and a hot object has thousands of them.
+     */
+    List<Frame> unsettled() {
+        List<Frame> some = new ArrayList<>();
+        for (var each = listed == null ? null : listed.iterator(); each != null && each.hasNext(); ) {
+            Frame frame = each.next();
+            frame.listed = frame.isUnsettled();
+            if (frame.listed) {
+                some.add(frame);
+            } else {
+                each.remove();
+            }
+        }
+        for (Strand strand = active; strand != null; strand = strand.nextActive) {
+            if (strand.frame != null && !strand.frame.listed) {
+                some.add(strand.frame);
+            }
+        }
+        return some;
+    }
+
+    /** Under the lock: a copy of all, for an undoing. */
     List<Frame> frames() {
         List<Frame> all = new ArrayList<>();
         for (Frame frame = frames; frame != null; frame = frame.next) {
@@ -260,6 +309,9 @@ final class Cell {
     void setUnsaved(Frame frame, boolean unsaved) {
         if (frame.unsaved != unsaved) {
             frame.unsaved = unsaved;
+            if (unsaved) {
+                list(frame);
+            }
             unsavedFrames += unsaved ? 1 : -1;
         }
     }

@@ -37,7 +37,7 @@ final class Changes {
         this.cell = cell;
         this.diff = diff;
         try (var _ = Objects.requireNonNull(cell.saver).site.loop.lock()) {
-            frames = cell.frames();
+            frames = cell.unsettled();
             marks = cell.unreleased();
             hold = cell.sharedHold;
         }

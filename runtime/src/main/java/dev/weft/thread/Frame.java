@@ -51,6 +51,9 @@ public final class Frame {
     /** It has paused with changes that may be unsaved, and the next holder must save them first. Under the lock. */
     boolean unsaved;
 
+    /** It is in its cell's list of unsettled frames. Under the lock. */
+    boolean listed;
+
     /** It waits for another object or for the monitor, and has changed nothing since it saved or became unsaved. */
     boolean paused;
 
@@ -150,6 +153,31 @@ public final class Frame {
         }
     }
 
+    /** Marks the fields, before its code can get at their parts. */
+    public void reach(long fields) {
+        if ((reached & fields) != fields) {
+            watchIfBesideHolder();
+            reached |= fields;
+        }
+    }
+
+    /** Whether it may have to report an assignment. */
+    public boolean reports() {
+        return Barrier.armed != 0 || isBesideHolder();
+    }
+
+    public boolean isBesideHolder() {
+        Strand holder = cell == null ? null : cell.holder;
+        return holder != null && holder != strand;
+    }
+
+    /** A frame needs no watch until its first mark, and one that only passes through or takes the monitor never does. */
+    private void watchIfBesideHolder() {
+        if (isBesideHolder() && log == null && touched() == 0 && !isInHold()) {
+            strand.site.saves.watches.beginBesideHolder(this);
+        }
+    }
+
     /** The frame's code changes the object, which may be a part of the state. Null stands for one that is not known. */
     public void changing(@Nullable Object target) {
         if (strand != null) {
@@ -160,6 +188,7 @@ public final class Frame {
     /** Its code is about to give one field of the body this value. */
     public void assigning(long field, @Nullable Object value) {
         if (strand != null) {
+            watchIfBesideHolder();
             strand.site.saves.watches.assigning(this, field, value);
         }
     }
@@ -168,6 +197,7 @@ public final class Frame {
     public void assigning(long fields) {
         read |= fields;
         if (strand != null) {
+            watchIfBesideHolder();
             strand.site.saves.watches.assigningUnseen(this, fields);
         }
         written |= fields;
@@ -212,7 +242,10 @@ public final class Frame {
 
     /** It runs a task that may hold parts of these fields. */
     public void borrow(long fields) {
-        aliased |= fields;
+        if (fields != 0) {
+            watchIfBesideHolder();
+            aliased |= fields;
+        }
     }
 
     /** It runs a step of that frame's parallel stream, if there is one. */
@@ -233,6 +266,15 @@ public final class Frame {
     /** Whether its writes are part of the current hold. */
     public boolean isInHold() {
         return (cell != null && cell.holder == strand) || (group != null && group.state == TaskGroup.State.OPEN);
+    }
+
+    /** Whether it must stay among {@link Cell#unsettled}. Under the lock. */
+    boolean isUnsettled() {
+        return log != null
+                || unsaved
+                || (owed | saving) != 0
+                || update != null
+                || (group != null && group.state != TaskGroup.State.RELEASED);
     }
 
     /** Whether it is a task's, whose hold has been undone. */

@@ -68,8 +68,8 @@ final class Saves {
             byte[] state = whole(saver, cell);
             if (cell.tasks != null) {
                 try (var _ = site.loop.lock()) {
+                    cover(cell, cell.unsettled());
                     TaskGroup.end(cell, TaskGroup.State.RELEASED);
-                    cover(cell, cell.frames());
                 }
             }
             return state;
@@ -122,7 +122,7 @@ final class Saves {
         byte[] state = last != null && cell.edit != null ? last : site.app.save(body);
         if (cell.watched > 0 || cell.unsavedFrames > 0 || (saver.frame != null && saver.frame.owed != 0)) {
             try (var _ = site.loop.lock()) {
-                cover(cell, cell.frames());
+                cover(cell, cell.unsettled());
             }
         }
         return state;
@@ -132,10 +132,16 @@ final class Saves {
     static void cover(Cell cell, List<Frame> frames) {
         cell.covering = true;
         for (Frame frame : frames) {
+            if (!cell.hasFrame(frame)) {
+                continue; // it had nothing unsaved, and has left
+            }
             ChangeLog log = frame.log;
             boolean clean = log != null ? log.isEmpty() : frame.paused && !frame.unsaved;
             frame.saving |= frame.owed | (clean ? 0 : frame.touched()) | (log == null ? 0 : log.assigned());
             frame.owed = 0;
+            if (frame.saving != 0) {
+                cell.list(frame);
+            }
             if (log != null) {
                 log.clear();
             }
@@ -148,7 +154,7 @@ final class Saves {
     private void uncover(Cell cell, boolean written) {
         try (var _ = site.loop.lock()) {
             cell.covering = false;
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
+            for (Frame frame : cell.unsettled()) {
                 if (!written && frame.saving != 0) {
                     frame.owed |= frame.saving;
                     cell.setUnsaved(frame, true);

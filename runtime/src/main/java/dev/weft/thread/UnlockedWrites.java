@@ -26,7 +26,7 @@ final class UnlockedWrites {
     void entered(Frame frame) {
         Cell cell = frame.cell;
         Strand holder = cell.holder;
-        if (holder == null || (holder == frame.strand && cell.sharedHold == null)) {
+        if (holder == null || (frame.isInHold() ? cell.sharedHold == null : frame.touched() == 0)) {
             return;
         }
         try (var _ = site.loop.lock()) {
@@ -39,7 +39,7 @@ final class UnlockedWrites {
 
     /** The strand has taken the monitor, and has run no code under it yet. */
     void holding(Strand holder, Cell cell) {
-        if (mayHaveCalls(holder, cell) && cell.maySave(holder) && hasOtherCalls(holder, cell)) {
+        if (mayHaveCalls(holder, cell) && hasOtherCalls(holder, cell) && cell.maySave(holder)) {
             try {
                 saves.save(holder, cell, new BeforeHold());
             } catch (RefusedError | RuntimeException e) {
@@ -55,13 +55,17 @@ final class UnlockedWrites {
 
     private boolean hasOtherCalls(Strand holder, Cell cell) {
         try (var _ = site.loop.lock()) {
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (frame.strand != holder && (frame.unsaved || (!frame.paused && !isClean(frame)))) {
+            for (Frame frame : cell.unsettled()) {
+                if (frame.strand != holder && mayHaveChanges(frame)) {
                     return true;
                 }
             }
             return false;
         }
+    }
+
+    private static boolean mayHaveChanges(Frame frame) {
+        return frame.unsaved || (!frame.paused && !isClean(frame) && frame.touched() != 0);
     }
 
     private static boolean isClean(Frame frame) {
@@ -76,18 +80,17 @@ final class UnlockedWrites {
             Snapshots.freeze(holder, cell);
             List<Frame> calls;
             try (var _ = site.loop.lock()) {
-                calls = cell.frames().stream()
+                calls = cell.unsettled().stream()
                         .filter(frame -> frame.strand != holder)
                         .toList();
             }
-            boolean changed = calls.stream()
-                    .anyMatch(frame -> frame.unsaved || (!frame.paused && !isClean(frame) && frame.touched() != 0));
+            boolean changed = calls.stream().anyMatch(UnlockedWrites::mayHaveChanges);
             byte[] state = changed ? saves.whole(holder, cell) : Objects.requireNonNull(cell.state());
             try (var _ = site.loop.lock()) {
                 calls = calls.stream().filter(cell::hasFrame).toList();
                 Saves.cover(cell, changed ? calls : List.of());
                 for (Frame frame : calls) {
-                    if (!frame.paused && frame == frame.strand.frame) {
+                    if (!frame.paused && frame == frame.strand.frame && frame.touched() != 0) {
                         cell.setUnsaved(frame, false);
                         Watches.begin(frame);
                     }
@@ -136,7 +139,10 @@ final class UnlockedWrites {
                 Watches.end(frame);
             }
             cell.setUnsaved(frame, !frame.isInHold() && (!clean || frame.owed != 0));
-            cell.pausedInUpdates += frame.update == null ? 0 : 1;
+            if (frame.update != null) {
+                cell.pausedInUpdates++;
+                cell.list(frame);
+            }
             frame.paused = true;
         }
     }
@@ -270,7 +276,7 @@ final class UnlockedWrites {
                 if (hold == null || hold.log != null || (assigned & frame.read & cell.unreleased()) != 0) {
                     return null;
                 }
-                for (Frame other = cell.frames; other != null; other = other.next) {
+                for (Frame other : cell.unsettled()) {
                     if (other != frame && !other.isInHold() && !isClean(other) && (other.touched() & assigned) != 0) {
                         return null;
                     }

@@ -44,16 +44,11 @@ final class Updates {
                         && (saver.frame == null || saver.frame.update == null))) {
             return List.of();
         }
-        List<Frame> frames = new ArrayList<>();
+        List<Frame> frames;
         try (var _ = saver.site.loop.lock()) {
-            if (cell.pausedInUpdates > 0) {
-                frames.addAll(cell.frames());
-            }
-            for (Strand other = cell.active; other != null; other = other.nextActive) {
-                frames.add(other.frame);
-            }
+            frames = cell.unsettled();
         }
-        frames.removeIf(frame -> frame == null || frame.update == null);
+        frames.removeIf(frame -> frame.update == null);
         return frames;
     }
 

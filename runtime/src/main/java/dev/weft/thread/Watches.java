@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Learns who changes what while a holder and calls without the monitor are in one object. A frame with a {@link
  * ChangeLog} is <em>watched</em>, and its thread is armed in the {@link Barrier}.
  *
- * <p>A call is watched while it runs beside a holder. The holder is watched from just before such a call first changes
+ * <p>A call is watched while it runs beside a holder, from its first mark on. The holder is watched from just before such a call first changes
  * the state until that is saved; what it had changed until then is found by comparing. Whoever is not watched counts as
  * having changed all that it has marked, so a watch only ever spares a whole save.
  */
@@ -29,7 +30,17 @@ final class Watches {
         if (frame.log == null) {
             frame.log = new ChangeLog();
             frame.cell.watched++;
+            frame.cell.list(frame);
             Barrier.arm(Objects.requireNonNull(frame.strand.thread));
+        }
+    }
+
+    /** For the thread of a call that has no marks yet. */
+    void beginBesideHolder(Frame frame) {
+        try (var _ = loop.lock()) {
+            if (frame.isBesideHolder()) {
+                begin(frame);
+            }
         }
     }
 
@@ -185,7 +196,12 @@ final class Watches {
         hold.uncompared = unknown & ~compared;
         try (var _ = loop.lock()) {
             hold.log = hold.log != null ? hold.log : new ChangeLog();
-            for (Frame other = cell.frames; other != null; other = other.next) {
+            List<Frame> frames = cell.unsettled();
+            Frame holders = cell.holder == null ? null : cell.holder.frame;
+            if (holders != null && holders.cell == cell) {
+                frames.add(holders); // it may be waiting in the runtime
+            }
+            for (Frame other : frames) {
                 if (other.isInHold() && other == other.strand.frame && !other.paused) {
                     begin(other);
                 }

@@ -136,7 +136,8 @@ final class FieldSites {
         CodeBuilder code = site.code;
         long mask = site.owner.hierarchy.mask(field);
         Label unarmed = code.newLabel();
-        site.hook("isArmed");
+        code.aload(frameSlot);
+        site.hook("reports");
         code.ifeq(unarmed);
         if (TypeKind.from(field.type()).slotSize() == 2) {
             code.dup2();

@@ -29,7 +29,7 @@ class BesideTheDeadTest {
             if (locked) {
                 node.threads.enter(COUNTER);
             }
-            frame.reached |= 1;
+            frame.reach(1);
             node.kill(node.threads.current());
             return node.threads.call(COUNTER, Reply.EMPTY)[0];
         };
@@ -48,7 +48,7 @@ class BesideTheDeadTest {
     }
 
     private static byte change(Frame frame, int value) {
-        frame.reached |= 1;
+        frame.reach(1);
         frame.changing(frame.body());
         ((Counter) frame.body()).value = (byte) value;
         return 0;

@@ -12,7 +12,7 @@ class CheckpointTest {
     void eachReleaseOfAPrivateLockSavesChangesMadeThroughALocalVariable() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.method = frame -> {
-                frame.reached |= 1;
+                frame.reach(1);
                 for (byte value = 1; value <= 2; value++) {
                     ((Counter) frame.body()).value = value;
                     node.threads.checkpoint();

@@ -44,8 +44,8 @@ The safety argument is at the top of `objects.Parts`.
   barrier on for a process and for a class are plain reads, so that compiled loops stay fast. That leaves open a store
   which races, within nanoseconds, with the first claim ever of its class.
 - **Claiming at saves alone was wrong.** A part that a holder had just attached had no claim, so a stranger changed it
-  unseen, and the undoing lost that write. Now a value is claimed before it is stored. Only the JDK's own new nodes wait
-  for the next save, so `setValue` on an entry that an unreleased hold has added is not yet refused.
+  unseen, and the undoing lost that write. Now a value is claimed before it is stored. A map's new entries, which the JDK
+  makes, are claimed when an outsider asks for them.
 - **No monitors.** The table first had one. A thread that queued for it left its carrier, a save then kept it off, and the
   saver needed the same monitor. The seeded cases hung within 1,000 seeds.
 - **Saving runs application code.** A key's `hashCode` may cache its result, on a thread that is in no frame of the owner.

@@ -197,6 +197,12 @@ public final class Hooks {
         }
     }
 
+    public static void listingEntries(@Nullable Object map) {
+        if (Parts.any && map != null && !PartType.isIgnored(map)) {
+            Parts.listingEntries(map);
+        }
+    }
+
     public static void attachingToField(@Nullable Object shared, @Nullable Object value, long mask) {
         Identity identity = Identity.of(shared);
         if (identity != null && identity.owner != null && shared != null && value != null) {

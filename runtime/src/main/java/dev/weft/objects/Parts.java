@@ -239,6 +239,24 @@ final class Parts {
         });
     }
 
+    /** The JDK attaches a map's new entries unseen, so they are claimed before any thread outside the owner gets one. */
+    static void listingEntries(Object map) {
+        Claim claim = CLAIMS.get(map);
+        if (claim == null) {
+            for (var getter : PartType.of(map).backings) {
+                if (getter.apply(map) instanceof Map<?, ?> backing && backing != map) {
+                    listingEntries(backing);
+                }
+            }
+            return;
+        }
+        Owner owner = claim.owner;
+        Identity identity = owner.identity.get();
+        if (claim.rival == null && isCurrent(claim) && identity != null && Hooks.frameIn(identity) == null) {
+            new Walk(owner, claim.walk).claimFrom(map, claim.fields);
+        }
+    }
+
     private static boolean isCurrent(Claim claim) {
         return claim.rival != null || claim.walk >= claim.owner.oldestWalk;
     }

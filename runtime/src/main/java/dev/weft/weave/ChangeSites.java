@@ -390,6 +390,12 @@ final class ChangeSites {
         if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type)) {
             site.hook("changingUnseen");
         }
+        if (call.opcode() != Opcode.INVOKESTATIC
+                && type.parameterCount() == 0
+                && JdkEffects.givesEntries(call.name().stringValue())) {
+            site.code.dup();
+            site.hook("listingEntries");
+        }
         if (operands.isEmpty()) {
             return;
         }

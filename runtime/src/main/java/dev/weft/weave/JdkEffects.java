@@ -122,6 +122,11 @@ final class JdkEffects {
         return method.startsWith("compute") || method.equals("merge") || method.endsWith("ateAndGet");
     }
 
+    /** A map's entries can change it, and most do not lead back to it. */
+    static boolean givesEntries(String method) {
+        return method.equals("entrySet") || method.equals("sequencedEntrySet");
+    }
+
     /** Whether the method runs some other on its first argument, which changes it unseen if that is the JDK's too. */
     static boolean invokes(String owner, String method, MethodTypeDesc type) {
         return method.startsWith("invoke")

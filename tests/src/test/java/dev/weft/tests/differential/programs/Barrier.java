@@ -315,6 +315,15 @@ public final class Barrier {
                     // As it should be.
                 }
             }
+            stock.map.clear();
+            stock.map.put("new", 1);
+            STOCKS.put(key, stock);
+            try {
+                stranger.call(() -> apply(key, "entry"));
+                allowed.add("entry");
+            } catch (RefusedError _) {
+                // Likewise.
+            }
             return allowed;
         }
 

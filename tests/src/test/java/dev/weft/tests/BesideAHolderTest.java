@@ -137,7 +137,7 @@ class BesideAHolderTest {
         private final List<Item> items = new ArrayList<>(List.of(new Item(), new Item()));
         private final long[] squares = new long[2_000];
         private final List<Integer> numbers = new ArrayList<>();
-        private final Queue<Integer> heap = new PriorityQueue<>(Comparator.comparing(Planner::stopAtSeven));
+        private final Queue<Integer> heap = new PriorityQueue<>(Comparator.comparingInt(Planner::stopAtSeven));
 
         @SuppressWarnings("UnusedVariable")
         private Object spoiler;
@@ -150,12 +150,12 @@ class BesideAHolderTest {
 
         synchronized void hold(Hold what, Box pause) throws Exception {
             half = 1;
-            work(what, pause);
+            work(what);
             pause.awaitCount(pause.add(1) + 1);
             spoiler = new ThreadLocal<>();
         }
 
-        private void work(Hold what, Box pause) throws Exception {
+        private void work(Hold what) throws Exception {
             String key = Weft.keyOf(this);
             switch (what) {
                 case NOTHING -> {}
@@ -194,7 +194,7 @@ class BesideAHolderTest {
                 case STREAM -> IntStream.range(0, squares.length).parallel().forEach(i -> squares[i] = (long) i * i);
                 case STREAM_OF_PARTS -> {
                     IntStream.range(0, 2_000).forEach(_ -> items.add(new Item()));
-                    items.stream().map(item -> item.level++).parallel().toList();
+                    var _ = items.stream().map(item -> item.level++).parallel().toList();
                     items.parallelStream().forEach(item -> item.level++);
                 }
                 case EXECUTOR -> {
@@ -250,7 +250,7 @@ class BesideAHolderTest {
         }
 
         private static void later(String key, Runnable task) throws InterruptedException {
-            Gates.POOL.submit(() -> {
+            var _ = Gates.POOL.submit(() -> {
                 try {
                     task.run();
                     Gates.outcome(key).complete("done");
@@ -347,7 +347,7 @@ class BesideAHolderTest {
                 text.append(item.level);
             }
             List<Item> copy = new ArrayList<>(items);
-            copy.sort(Comparator.comparing(item -> item.level));
+            copy.sort(Comparator.comparingInt(item -> item.level));
             Collections.reverse(copy);
             copy.removeIf(item -> item.level == 0);
             Deque<String> taken = new ArrayDeque<>();
@@ -625,8 +625,8 @@ class BesideAHolderTest {
         static final class Unsendable extends RuntimeException {
             private static final long serialVersionUID = 1;
 
-            @SuppressWarnings("UnusedVariable")
-            private final ThreadLocal<?> inside = new ThreadLocal<>();
+            @SuppressWarnings({"UnusedVariable", "ThreadLocalUsage"})
+            private final Object inside = new ThreadLocal<>();
         }
 
         synchronized List<String> takeTwo() {

@@ -42,6 +42,9 @@ On one shared machine, 24 nodes ran `peak` at 1,500 a second on 6 or 12 cores th
 Four nodes were paused together for 8 s. In three runs no other member was evicted, and the barrier ended 0.7 to 1.5 s after the last
 eviction. The slowest error took 4.3 s on 12 cores, and 5.5 and 6.4 s on 6.
 
+16 nodes on 4 cores lost four of them and the leading controller at once. The eviction came after under 3 s, no other member went, and
+the slowest error took 4.4 s in one run and 6.0 s in another. 24 cold nodes on 4 cores, offered twice what they finished, failed no thread.
+
 We guessed that the client's unwinding was too costly. In the run on 12 cores its carrier ran for 0.33 s to fail 5,400 threads, or 60 µs
 each, and waited 1.1 s for a core. So nothing was changed there. That run also showed the four nodes going in four epochs over 0.2 s,
 each of which restarted every member's search for the dead. A machine's silent members now go together.

@@ -48,8 +48,12 @@ What each rule gains, by taking it out: without the origin's watch on the chain,
 Without the rule for long outages, all 100 seeds of `two_out` are. With both, none was in 600 and 200. In a profile of 8 nodes with
 9,000 live threads, heartbeats were about 1.5% of the samples. They cost in proportion to the parked threads, even when nothing moves.
 
-Our one wrong guess was to stop watching a chain's members 2 s after a heartbeat last named them. The head may by then be waiting for
+One wrong guess was to stop watching a chain's members 2 s after a heartbeat last named them. The head may by then be waiting for
 the very member that is lost, and goes unreported for up to 4 s. 2 of 5,000 random seeds were late.
+
+Another was to let load excuse every call. On three cores, power cuts a few seconds apart gave errors after 5.0 and 6.7 s: the cold nodes
+had said that they were busy, and no controller was left to evict them. So load no longer excuses a call that has waited for a shard that
+is out, or whose origin has lost its lease.
 
 **What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether
 packets are lost or a core is full, and only the members' own ticks can tell. We chose to spare threads: while any member with an origin's

@@ -8,7 +8,9 @@ import dev.weft.thread.Message.Unserved;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * or when a member of the chain in that heartbeat has not been heard for 4 s. Load must fail nobody, so those 4 s do not
  * run while this member, or one that has its threads, is short of CPU.
  *
- * <p>Threads that queue for a lock would each wait their 4 s in turn for a shard that is out of service. So a thread that
- * meets a {@linkplain Outages#isLong long outage} loses all excuses, and fails 4 s after its call began.
+ * <p>Load is no excuse for a thread that has waited for a shard that is out of service, nor while this member has no lease
+ * and so can expect no eviction. Threads that queue for a lock would each wait their 4 s for such a shard in turn. So after
+ * a {@linkplain Outages.Length#LONG long outage} the queue is no excuse either, and the call fails 4 s after it began.
  */
 final class Deadlines {
     /** A busy member says so once a period. */
@@ -29,8 +32,6 @@ final class Deadlines {
 
     /** A head is first reported at most this long after it passed a member, which may have been silent since. */
     private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
-
-    private static final int NO_SHARD = -1;
 
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
     static final class Watch {
@@ -41,12 +42,16 @@ final class Deadlines {
 
         private long progressAt;
         private long[] chain = Baggage.NONE;
-        private int unservedShard = NO_SHARD;
+
+        /** The same moment as {@code progressAt}, by {@link #runningClock}. */
+        private long progressWhileRunningAt;
+
+        private Outages.Length outage = Outages.Length.NONE;
+        private int unservedShard;
         private long unservedAt;
 
-        private Watch(Route call, long progressAt) {
+        private Watch(Route call) {
             this.call = call;
-            this.progressAt = progressAt;
         }
     }
 
@@ -65,7 +70,8 @@ final class Deadlines {
     /** Calls that may fall due before the next scan. */
     private final Set<Strand> near = new LinkedHashSet<>();
 
-    private long excusedNanos;
+    private long pausedNanos;
+    private long loadedNanos;
     private long busyUntilNanos;
 
     Deadlines(Site site, Pulse pulse) {
@@ -74,9 +80,14 @@ final class Deadlines {
         busyUntilNanos = site.loop.nanoTime();
     }
 
-    /** It stands still under load, and while this process is paused. */
+    /** It stands still while this process is paused. */
+    private long runningClock() {
+        return site.loop.nanoTime() - pausedNanos;
+    }
+
+    /** It stands still under load too. */
     private long clock() {
-        return site.loop.nanoTime() - excusedNanos;
+        return runningClock() - loadedNanos;
     }
 
     void heard(long from, Heartbeat heartbeat) {
@@ -116,8 +127,9 @@ final class Deadlines {
         }
         watch.chain = chain;
         watch.progressAt = now;
-        if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
-            watch.unservedShard = NO_SHARD;
+        watch.progressWhileRunningAt = runningClock();
+        if (runningClock() - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+            watch.outage = Outages.Length.NONE;
         }
     }
 
@@ -126,7 +138,8 @@ final class Deadlines {
         Watch watch = watch(strand);
         if (strand != null && watch != null) {
             watch.unservedShard = unserved.shard();
-            watch.unservedAt = clock();
+            watch.outage = Collections.max(List.of(watch.outage, unserved.outage()));
+            watch.unservedAt = runningClock();
             examine(strand);
         }
     }
@@ -142,8 +155,7 @@ final class Deadlines {
         }
         Watch watch = strand.deadline;
         if (watch == null || watch.call != call) {
-            // A call is seen within a period. If it seems older, this process was paused.
-            watch = call == null ? null : new Watch(call, clock() - Math.min(age(call), mostUnseenNanos(call)));
+            watch = call == null ? null : newWatch(call);
             strand.deadline = watch;
         }
         return watch;
@@ -153,9 +165,14 @@ final class Deadlines {
         return site.loop.nanoTime() - call.sinceNanos;
     }
 
-    private long mostUnseenNanos(Route call) {
-        boolean paused = pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
-        return paused || pulse.isBusy() ? Heartbeats.PERIOD_NANOS : Long.MAX_VALUE;
+    /** A call is seen within a period. If it seems older, this process was paused or slow. */
+    private Watch newWatch(Route call) {
+        boolean slow = pulse.isBusy() || pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
+        long age = slow ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call);
+        Watch watch = new Watch(call);
+        watch.progressAt = clock() - age;
+        watch.progressWhileRunningAt = runningClock() - age;
+        return watch;
     }
 
     boolean isIdle() {
@@ -172,8 +189,10 @@ final class Deadlines {
     /** {@code elapsed} is the time since the last tick. */
     void tick(long elapsed) {
         long real = site.loop.nanoTime();
-        if (pulse.isBusy() || busyUntilNanos - real > 0 || pulse.thawedNanos(real) == real) {
-            excusedNanos += elapsed;
+        if (pulse.thawedNanos(real) == real) {
+            pausedNanos += elapsed;
+        } else if (pulse.isBusy() || busyUntilNanos - real > 0) {
+            loadedNanos += elapsed;
         }
         int silentBefore = silent.size();
         long now = clock();
@@ -207,12 +226,15 @@ final class Deadlines {
         if (watch == null) {
             return false;
         }
-        long used = watch.unservedShard == NO_SHARD ? clock() - watch.progressAt : age(watch.call);
+        long unexcused =
+                watch.outage == Outages.Length.LONG ? age(watch.call) : runningClock() - watch.progressWhileRunningAt;
+        boolean loadExcuses = watch.outage == Outages.Length.NONE && site.membership.leased();
+        long used = loadExcuses ? clock() - watch.progressAt : unexcused;
         String reason = used > Limits.PATIENCE_NANOS ? whyLate(watch) : silence(watch);
         if (reason != null) {
             site.fence.kill(strand, reason);
         }
-        return reason == null && used > Limits.PATIENCE_NANOS - BUSY_NANOS;
+        return reason == null && unexcused > Limits.PATIENCE_NANOS - BUSY_NANOS;
     }
 
     private @Nullable String silence(Watch watch) {
@@ -225,7 +247,7 @@ final class Deadlines {
     }
 
     private String whyLate(Watch watch) {
-        if (watch.unservedShard != NO_SHARD) {
+        if (watch.outage == Outages.Length.LONG) {
             return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
         }
         long owner = watch.call.owner;

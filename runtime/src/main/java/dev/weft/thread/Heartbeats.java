@@ -92,11 +92,16 @@ final class Heartbeats {
         return strand.isBlocked() && strand.awaited == null ? Activity.RUNTIME : Activity.APPLICATION;
     }
 
-    /** The strand waits for the shard. If that has long been out, the time that it queued for locks no longer excuses it. */
+    /** The strand waits for the shard. If that is out of service, a fault has touched the thread, and its origin is told. */
     void waitsFor(Strand strand, int shard) {
-        if (!strand.progress.toldOfOutage && outages.isLong(shard, site.loop.nanoTime())) {
-            strand.progress.toldOfOutage = true;
-            site.send(strand.id.origin(), Links.Lane.URGENT, new Unserved(strand.id, shard));
+        long now = site.loop.nanoTime();
+        Outages.Length outage = outages.length(shard, now);
+        Progress progress = strand.progress;
+        boolean matters = outage == Outages.Length.LONG
+                || (!progress.isInApplication() && progress.hasLasted(now, pulse.thawedNanos(now)));
+        if (matters && outage.compareTo(progress.toldOfOutage) > 0) {
+            progress.toldOfOutage = outage;
+            site.send(strand.id.origin(), Links.Lane.URGENT, new Unserved(strand.id, shard, outage));
         }
     }
 

@@ -42,7 +42,7 @@ sealed interface Message extends Writable {
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 29 -> new Heartbeat(in.bool(), Baggage.readNumbers(in));
             case 30 -> new Ping();
-            case 31 -> new Unserved(ThreadId.read(in), in.count());
+            case 31 -> new Unserved(ThreadId.read(in), in.count(), Outages.Length.values()[in.u8()]);
             case 40 -> new Report(ThreadId.read(in), in.count(), Baggage.readNumbers(in));
             case 41 -> new Retract(Baggage.readNumbers(in));
             case 42 -> new Redirect(in.varint(), in.varint());
@@ -104,12 +104,12 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To the thread's origin: it waits for a shard that has long been out of service. */
-    record Unserved(ThreadId thread, int shard) implements Message {
+    /** To the thread's origin: it waits for a shard that is out of service. */
+    record Unserved(ThreadId thread, int shard, Outages.Length outage) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(31));
-            out.varint(shard);
+            out.varint(shard).u8(outage.ordinal());
         }
     }
 

@@ -6,6 +6,14 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /** How long each shard has been out of service, as far as this member's views show. */
 final class Outages {
+    /** In rising order, which is part of the wire format. */
+    enum Length {
+        NONE,
+        SHORT,
+        /** Errors for the fault are due. */
+        LONG
+    }
+
     /** When this member first saw each shard as it is now. */
     private Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
 
@@ -27,11 +35,14 @@ final class Outages {
     }
 
     /**
-     * Whether errors for the fault are due. It may have struck a lease before the view showed it. A failover that has the
-     * copies it needs gets that time as well, since it will probably serve the call.
+     * The fault may have struck a lease before the view showed it. A failover that has the copies it needs gets that time as
+     * well, since it will probably serve the call.
      */
-    boolean isLong(int shard, long now) {
-        return now - recovering.getOrDefault(shard, now) > Limits.PATIENCE_NANOS
-                || now - withoutQuorum.getOrDefault(shard, now) > Limits.PATIENCE_NANOS - Timing.LEASE_WAIT;
+    Length length(int shard, long now) {
+        if (now - recovering.getOrDefault(shard, now) > Limits.PATIENCE_NANOS
+                || now - withoutQuorum.getOrDefault(shard, now) > Limits.PATIENCE_NANOS - Timing.LEASE_WAIT) {
+            return Length.LONG;
+        }
+        return recovering.containsKey(shard) || withoutQuorum.containsKey(shard) ? Length.SHORT : Length.NONE;
     }
 }

@@ -36,8 +36,8 @@ final class Progress {
     private long countedNanos;
     private long stalledUntilNanos;
 
-    /** Whether the origin has been told of an outage since it was last told of progress. */
-    boolean toldOfOutage;
+    /** The longest outage that the origin has been told of since it was last told of progress. */
+    Outages.Length toldOfOutage = Outages.Length.NONE;
 
     Progress(long now) {
         sinceNanos = now;
@@ -48,7 +48,7 @@ final class Progress {
         countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
         activity = next;
         sinceNanos = now;
-        toldOfOutage = false;
+        toldOfOutage = Outages.Length.NONE;
     }
 
     /**
@@ -75,7 +75,7 @@ final class Progress {
     /** The origin has been told, or the thread begins a call there. */
     void restart() {
         countedNanos = 0;
-        toldOfOutage = false;
+        toldOfOutage = Outages.Length.NONE;
     }
 
     /** As {@link #restart}, in the middle of a stretch. */

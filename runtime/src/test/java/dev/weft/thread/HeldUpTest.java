@@ -91,18 +91,27 @@ class HeldUpTest {
     }
 
     @Test
-    void loadFailsNoCallEvenJustAfterAFenceButExcusesNoLongOutage() throws Exception {
+    void loadFailsNoCallEvenJustAfterAFenceButExcusesNoOutageOrLapse() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             node.openBarrier();
             Threads.Outcome slow = node.call();
+            Threads.Outcome outlastsTheLease = node.call();
             Threads.Outcome unserved = node.call();
+            Threads.Outcome delayed = node.call();
             beat(node, 3, new Heartbeat(true, new long[] {unserved.thread().number(), 0}));
-            node.hear(new Unserved(unserved.thread(), 0));
+            node.hear(new Unserved(unserved.thread(), 0, Outages.Length.LONG));
+            node.hear(new Unserved(delayed.thread(), 0, Outages.Length.SHORT));
             beat(node, 2, new Heartbeat(true, Baggage.NONE));
 
             assertThat(unserved.thrown()).hasMessageContaining("cannot be served");
+            assertThat(delayed.thrown()).hasMessageContaining("held up");
             assertReturns(node, slow);
+
+            assertThat(outlastsTheLease.isDone()).isFalse();
+            node.leased = false;
+            beat(node, 1, new Heartbeat(true, Baggage.NONE));
+            assertThat(outlastsTheLease.thrown()).hasMessageContaining("held up");
         }
     }
 

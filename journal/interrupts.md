@@ -51,6 +51,10 @@ scenario `callers_out_of_reach` showed it in 1 seed of 20: it cuts off 5 machine
 and its callers on others. Since then the origin also uses the place in its last heartbeat, which covers that case for a head
 that has stayed for a second, unless the origin is lost too. No design without a broadcast can cover every set of lost nodes.
 
+A cold cluster that is short of CPU can still be late, as it could before. With 12 processes on 3 busy cores, `weft check` had 4 late
+interrupts in 4,876, of up to 322 ms. All came in the first seconds of load, before any fault. Two 12 s runs with no faults had 1 and 5
+in about 690, and the broadcast design had 1 and 0. Those runs were too few and too noisy to rank the two.
+
 ## What the mutants showed
 
 Taking out the copy that follows the calls went unnoticed in 5,000 seeds of that scenario: reports and the copies kept for the

@@ -38,6 +38,11 @@ is meant to stay behind. So a stored argument passes, and so does a field that s
 Repeating a constructor's `timer.schedule(...)` at each load was rejected: after a move the old timer still calls the object,
 so it would tick twice as fast.
 
+## Constants that can change
+
+A poison pill with a field that is not final was copied, so its consumer never stopped. Naming it would hide a change to it, and
+freezing it would break a tree's `NIL` node later and elsewhere. It is refused where it is copied, if its class compares it with `==`.
+
 ## Renamed classes
 
 An object's shard follows from its class's name, so the node that makes the new object does not have the old one.

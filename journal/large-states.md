@@ -42,15 +42,19 @@ An `Outline` maps each object to a block of about 2 KB. A hash table's call site
 find a new entry would alone take several milliseconds. The state stays one array, which an edit of equal length overwrites. A rope would
 spare an insertion its one copy, but every reader of a state would have had to change.
 
-**What it does not trust.** A missed report would be a lost write, so each doubt falls back to a revision: a body that has reached
-outside itself, an entry's `setValue`, a view of a `TreeSet`, a collector with a supplier. Objects of the JDK that are not on a short
+**What it does not trust.** A missed report would be a lost write, so each doubt falls back to a revision: something mutable given
+to native code or reflection, an entry's `setValue`, a view of a `TreeSet`, a collector with a supplier. Objects of the JDK that are not on a short
 list are written at every save. Going through the barrier's exemptions found three that would have lost writes: a constructor's stores
 after it has given `this` away, `Base64`'s output array, and `groupingBy` into a map of the state.
 
 **Measured.** `bin/bench-operations changes` on a loaded machine: 1.1 ms for that change, and 1.6 ms to add one entry and remove
 another, against 0.7 ms in a map of 1 KB.
 
-**Limits.** A body that logs or reads a mutable static has all its parts claimed at each save, and is revised as before.
+With the threshold set to one byte, the differential, seeded and overlap tests made some 29,000 edits, and each had the bytes of a
+whole save.
+
+**A wrong guess** was that only bodies which never reach outside themselves need this. One read of a mutable static has all parts
+claimed at each save, and the same change then took 344 ms. So an edit now claims what it adds and frees what it drops, and the change takes 1.2 ms.
 
 # Saving a huge state
 

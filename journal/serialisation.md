@@ -67,3 +67,6 @@ nanoseconds and allocated bytes; each column is one run on a loaded machine, so 
 The middle column ran beside the first version, under more load. Reuse took away the garbage but only a seventh of the time: the
 profile stayed flat, with no method over 7%. Only bypassing the walk helped. `FlatClass` is a table for each class and not generated
 code, which would have to be compiled again for every class in every process; that was not tried.
+
+Keeping recent stack frames with their bytes took an exception of 20 frames from 1,112 allocated bytes to 528 when written, and from
+4,632 to 312 when read. The times fell too, but the load differed too much between those two runs to say how far.

@@ -351,6 +351,7 @@ public final class Hooks {
         Object again = admit(target);
         if (Tracking.any) {
             Tracking.changing(target);
+            return target;
         }
         return again;
     }
@@ -385,7 +386,7 @@ public final class Hooks {
         }
     }
 
-    /** Before the JDK is given a supplier of the containers that it will fill. */
+    /** Before a call that may change what no operand shows: a collector's container, or whatever native code is given. */
     public static void changingUnseen() {
         if (Tracking.any) {
             Tracking.changingUnseen();

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Why no change is missed:
  *
  * <ol>
- *   <li>Only a body that has never reached outside itself is tracked. So its parts are known only to its own frames, and
- *       to the JDK's code that {@code weave.Purity} lists: no other thread, native method or reflection has them.
+ *   <li>A saved part is changed only in a frame of its body: {@link Parts} refuses all others. An edit claims what it adds
+ *       before it reads it, as a whole save does.
  *   <li>Woven code reports each store, and each call that may change an object of the JDK's, before and after it. A
  *       snapshot may come between the two, but not between the change and both.
  *   <li>Of the JDK's objects, only those that are {@link Watched} are trusted to have been reported. A change through a
- *       view that does not lead to its collection, or by a collector, drops the tracking.
+ *       view that does not lead to its collection drops the tracking, and so does giving a collector a supplier, or giving
+ *       anything mutable to native code, reflection or the like.
  *   <li>An undoing drops it too, and so does any save that it has not made itself.
  * </ol>
  */
@@ -31,7 +32,7 @@ final class Tracking {
 
     /** Null if the body needs an ordinary save. */
     static @Nullable StateEdit edit(Identity identity, Object body, byte[] state, Values values) {
-        if (identity.owner != null || state.length < ChangeTracker.LEAST_BYTES) {
+        if (state.length < ChangeTracker.LEAST_BYTES) {
             identity.tracker = null;
             return null;
         }
@@ -41,7 +42,7 @@ final class Tracking {
             identity.tracker = tracker;
             any = true;
         }
-        return values.edit(body, state, tracker);
+        return values.edit(body, state, tracker, Parts.listener(identity));
     }
 
     static void changing(@Nullable Object target) {
@@ -61,10 +62,18 @@ final class Tracking {
         }
     }
 
-    /** The JDK is about to change whatever a callback gives it. */
+    /** Code that reports nothing is about to run, and may change a part. */
     static void changingUnseen() {
         ChangeTracker tracker = current();
         if (tracker != null) {
+            tracker.lose();
+        }
+    }
+
+    /** Another thread changes an object that a call has taken out of the state, and may put back before it saves. */
+    static void changedOutside(Identity identity, Object part) {
+        ChangeTracker tracker = identity.tracker;
+        if (tracker != null && !tracker.changed(part)) {
             tracker.lose();
         }
     }

@@ -91,6 +91,11 @@ final class Buckets {
         }
     }
 
+    @Nullable
+    Object firstNode(int hash) {
+        return table[bucket(hash)];
+    }
+
     private @Nullable Object[] entriesIn(int bucket) {
         List<@Nullable Object> entries = new ArrayList<>();
         for (Object node = table[bucket]; node != null; node = fields.next.get(node)) {

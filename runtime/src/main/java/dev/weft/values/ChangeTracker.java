@@ -7,6 +7,8 @@ import dev.weft.wire.Scratch;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,65 +30,149 @@ public final class ChangeTracker {
     /** How many edits make up for the making of an outline. */
     private static final int EDITS_THAT_PAY = 4;
 
+    /** Hears which objects enter and leave the state in an edit, with what lies inside the JDK's collections among them. */
+    public interface Listener {
+        /** Comes before the object is read. Returns false if nothing inside it is of interest. */
+        boolean reading(Object part, long fields);
+
+        /** Comes before all of the state is read. Returns what to run if that succeeds. */
+        Runnable readingAll();
+
+        /** The state has been saved without it. */
+        void dropped(Object part);
+    }
+
+    /**
+     * Guards the fields and the outline's marks. It spins, since a thread that left its carrier here could be kept off it
+     * by the very save that then needs the lock. So nothing that may block runs under it.
+     */
+    private final AtomicBoolean locked = new AtomicBoolean();
+
+    /** Null while an edit is being made from it. */
     private @Nullable Outline outline;
 
     /** The bytes that the outline describes. Null from an edit's making until it is applied. */
     private byte @Nullable [] state;
 
+    /** The thread that is making an edit, unless another has reported something meanwhile. */
+    private @Nullable Thread editor;
+
+    private boolean isEditing;
     private int edits;
     private int rest;
     private int lastRest;
 
-    /** Before or after a change to the object. False if that is known not to be in the state. */
-    public synchronized boolean changed(Object target) {
-        return outline == null || outline.changed(target);
-    }
-
-    /** For a change to a map or a set under this key alone. False, and nothing is noted, unless it can follow that. */
-    public synchronized boolean changed(Object table, @Nullable Object key) {
-        return outline == null || outline.changed(table, key);
-    }
-
-    /** Anything may have changed. */
-    public synchronized void lose() {
-        if (outline != null) {
-            outline = null;
-            state = null;
-            failed();
+    private void lock() {
+        while (!locked.compareAndSet(false, true)) {
+            Thread.onSpinWait();
         }
     }
 
+    private void unlock() {
+        locked.setRelease(false);
+    }
+
+    /** Under the lock. An edit that another thread's report has passed by cannot be built on. */
+    private @Nullable Outline reportTo() {
+        editor = editor == Thread.currentThread() ? editor : null;
+        return outline;
+    }
+
+    /** Before or after a change to the object. False if that is known not to be in the state. */
+    public boolean changed(Object target) {
+        lock();
+        try {
+            Outline known = reportTo();
+            return known == null || known.changed(target);
+        } finally {
+            unlock();
+        }
+    }
+
+    /** For a change to a map or a set under this key alone. False, and nothing is noted, unless it can follow that. */
+    public boolean changed(Object table, @Nullable Object key) {
+        if (!Buckets.hasFixedHash(key)) {
+            return false;
+        }
+        int hash = Objects.hashCode(key);
+        lock();
+        try {
+            Outline known = reportTo();
+            return known == null || known.changedKey(table, hash);
+        } finally {
+            unlock();
+        }
+    }
+
+    /** Anything may have changed. */
+    public void lose() {
+        lock();
+        if (reportTo() != null) {
+            failed();
+        }
+        unlock();
+    }
+
+    /** Under the lock. */
     private void failed() {
+        outline = null;
+        state = null;
         lastRest = edits >= EDITS_THAT_PAY ? 0 : Math.min(2 * lastRest + 1, LONGEST_REST);
         rest = lastRest / 2;
         edits = 0;
     }
 
-    /** Null if the body must be saved in the ordinary way, which also says what is wrong with it. */
-    synchronized @Nullable StateEdit edit(Kinds kinds, Scratch scratch, Object body, byte[] last) {
-        if (!Arrays.equals(state, last)) {
-            lose();
+    /**
+     * For the saver. Null if the body must be saved in the ordinary way, which also says what is wrong with it. If there is
+     * no outline to go by, the listener hears nothing but {@link Listener#readingAll}.
+     */
+    @Nullable
+    StateEdit edit(Kinds kinds, Scratch scratch, Object body, byte[] last, @Nullable Listener listener) {
+        lock();
+        if (outline != null && !Arrays.equals(state, last)) {
+            failed();
         }
         Outline known = outline;
-        if (known == null && rest-- > 0) {
+        boolean rests = known == null && rest-- > 0;
+        outline = null;
+        state = null;
+        editor = Thread.currentThread();
+        isEditing = !rests;
+        unlock();
+        if (rests) {
             return null;
         }
-        state = null;
-        outline = null;
         kinds.references.enrol(body, last, null);
         Out out = scratch.take();
+        Edit edit = null;
         try {
-            Outline next = known != null ? known : new Outline(kinds, body, out);
-            Splice splice = known != null ? known.revise(last, out) : Splice.between(last, out);
-            edits += known != null ? 1 : 0;
-            outline = next;
-            return new Edit(kinds, body, next, splice);
+            if (known != null) {
+                edit = new Edit(kinds, body, known, known.revise(last, out, listener));
+            } else {
+                Runnable done = listener == null ? () -> {} : listener.readingAll();
+                edit = new Edit(kinds, body, new Outline(kinds, body, out), Splice.between(last, out));
+                done.run();
+            }
         } catch (Outline.Outdated | Unfit | RefusedError | ConcurrentModificationException e) {
-            failed();
             return null;
         } finally {
             scratch.giveBack(out);
+            finish(edit, known != null);
         }
+        return edit;
+    }
+
+    private void finish(@Nullable Edit edit, boolean wasRevised) {
+        lock();
+        if (edit == null || editor == null) {
+            failed();
+        } else {
+            outline = edit.made;
+            edits += wasRevised ? 1 : 0;
+        }
+        editor = null;
+        isEditing = false;
+        unlock();
     }
 
     private final class Edit implements StateEdit, Roster {
@@ -116,18 +202,23 @@ public final class ChangeTracker {
         @Override
         public byte[] apply(boolean inPlace) {
             byte[] next = splice.apply(inPlace);
-            synchronized (ChangeTracker.this) {
-                state = outline == made ? next : null;
-            }
+            lock();
+            state = outline == made ? next : null;
+            unlock();
+            made.saved();
             kinds.references.enrol(body, next, this);
             return next;
         }
 
+        /** One who asks during the next edit is not the saver, and wants only a hint. */
         @Override
         public List<Object> objects() {
-            synchronized (ChangeTracker.this) {
-                objects = objects != null ? objects : made.objects();
-                return objects;
+            lock();
+            try {
+                objects = objects != null || isEditing ? objects : made.objects();
+                return objects != null ? objects : List.of(body);
+            } finally {
+                unlock();
             }
         }
     }

@@ -4,12 +4,13 @@ import dev.weft.values.Piece.Block;
 import dev.weft.values.Piece.Branch;
 import dev.weft.values.Piece.Gap;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ final class Outline implements Roster {
     private static final int FURTHEST_SHIFT = 1024;
 
     private static final int MOST_KEYS = 4096;
+
+    /** The listener hears of them while the node waits. */
+    private static final int MOST_FORGOTTEN = 20_000;
 
     /** The outline no longer describes the state, and is of no further use. */
     static final class Outdated extends RuntimeException {
@@ -60,6 +64,17 @@ final class Outline implements Roster {
     /** The piece that is being written. */
     private Block current = new Block();
 
+    /** For the save in hand. */
+    private ChangeTracker.@Nullable Listener listener;
+
+    /** For the listener: the ids that the first pass has forgotten. */
+    private final IntArrayList forgotten = new IntArrayList();
+
+    /** The bit of each of the body's parts, and those of the parts that the walk is in. */
+    private final long[] fieldBits;
+
+    private long fields;
+
     /** In the second pass: how far it has come in the old bytes. */
     private int offset;
 
@@ -71,6 +86,9 @@ final class Outline implements Roster {
 
     /** Writes the body's whole state. */
     Outline(Kinds kinds, Object body, Out out) {
+        fieldBits = Arrays.stream(kinds.ofBody(body.getClass()).references)
+                .mapToLong(slot -> 1L << kinds.references.bit(slot.field))
+                .toArray();
         writer = GraphWriter.forOutline(kinds, out, this);
         int start = out.u8(Tag.VERSION).u8(1).size();
         root = branch(writer.openBody(body), start, 0);
@@ -88,12 +106,56 @@ final class Outline implements Roster {
 
     int numberOfObject(Object value, Kind kind) {
         int number = objects.numberOrDefine(value, current);
+        if (number < 0) {
+            reading(value);
+        }
         current.unwatched |= number < 0 && !Watched.is(value, kind);
         return number;
     }
 
     int numberOfString(String text) {
         return strings.numberOrDefine(text, current);
+    }
+
+    // What the listener hears
+
+    private void reading(@Nullable Object value) {
+        ChangeTracker.Listener told = listener;
+        if (told != null && value != null) {
+            withInsides(value, part -> told.reading(part, fields));
+        }
+    }
+
+    /** The last edit has been applied. */
+    void saved() {
+        ChangeTracker.Listener told = listener;
+        listener = null;
+        for (int i = 0; told != null && i < forgotten.size(); i++) {
+            if (objects.home(forgotten.getInt(i)) == null) {
+                withInsides(objectIds.items().get(forgotten.getInt(i)), part -> {
+                    told.dropped(part);
+                    return true;
+                });
+            }
+        }
+        forgotten.clear();
+    }
+
+    /** Goes from the value into the JDK's objects and the arrays that no piece defines. */
+    private void withInsides(Object value, Predicate<Object> enters) {
+        Reachable.walk(
+                value,
+                part -> (part == value
+                                || ((part.getClass().isArray()
+                                                || part.getClass().getClassLoader() == null)
+                                        && homeOf(part) == null))
+                        && enters.test(part));
+    }
+
+    /** The walk goes into the body's child that has these parts. Returns where the next child's begin. */
+    private int enterFields(int first, Piece child) {
+        fields = Arrays.stream(fieldBits, first, first + child.parts.length).reduce(0, (some, more) -> some | more);
+        return first + child.parts.length;
     }
 
     // Reports of changes
@@ -107,13 +169,10 @@ final class Outline implements Roster {
         return home != null;
     }
 
-    /** The map or set changes only under this key. */
-    boolean changed(Object table, @Nullable Object key) {
-        if (homeOf(table) instanceof Branch branch
-                && branch.buckets != null
-                && branch.changedKeys.size() < MOST_KEYS
-                && Buckets.hasFixedHash(key)) {
-            branch.changedKeys.add(Objects.hashCode(key));
+    /** The map or set changes only under a key with this hash code. */
+    boolean changedKey(Object table, int hash) {
+        if (homeOf(table) instanceof Branch branch && branch.buckets != null && branch.changedKeys.size() < MOST_KEYS) {
+            branch.changedKeys.add(hash);
             return true;
         }
         return false;
@@ -127,12 +186,14 @@ final class Outline implements Roster {
     // Saving
 
     /** The edits that bring the last state up to date. The outline describes the new one from now on. */
-    Splice revise(byte[] state, Out scratch) {
+    Splice revise(byte[] state, Out scratch, ChangeTracker.@Nullable Listener told) {
+        listener = told;
         // The ids keep alive all that has ever been in the state.
         require(objectIds.size() + stringIds.size() < 2L * (objects.next() + strings.next()) + MOST_KEYS);
         writer.resume(scratch);
         root.dirty = true; // a body's own fields are not reported
         plan(root);
+        require(forgotten.size() <= MOST_FORGOTTEN);
         Splice splice = new Splice(state);
         labels.forEach(each -> each.setNext(0));
         offset = 0;
@@ -152,8 +213,9 @@ final class Outline implements Roster {
         branch.dirty = false;
         branch.changedKeys.clear();
         List<Piece> children = branch.children;
-        for (int i = 0; i < children.size(); i++) {
+        for (int i = 0, part = 0; i < children.size(); i++) {
             Piece child = children.get(i);
+            part = branch == root ? enterFields(part, child) : 0;
             if (child instanceof Branch inner) {
                 plan(inner);
             } else if (child instanceof Gap gap) {
@@ -166,7 +228,10 @@ final class Outline implements Roster {
     }
 
     private void planByKey(Branch branch, Buckets buckets) {
-        branch.changedKeys.forEach(hash -> buckets.refresh(branch.children, hash));
+        branch.changedKeys.forEach(hash -> {
+            reading(buckets.firstNode(hash));
+            buckets.refresh(branch.children, hash);
+        });
         branch.partCount =
                 branch.children.stream().mapToInt(child -> child.parts.length).sum();
         require(branch.partCount == buckets.partCount());
@@ -178,6 +243,7 @@ final class Outline implements Roster {
 
     /** Keeps the children whose parts are still there in a row. Any way to line them up gives the right bytes. */
     private void planByListing(Branch branch) {
+        reading(branch == root ? null : branch.value);
         writer.out.truncate(0);
         @Nullable Object[] parts = writer.writeHead(branch.value, branch.kind);
         branch.newHead = writer.out.toBytes();
@@ -232,6 +298,9 @@ final class Outline implements Roster {
     }
 
     private void forget(Piece piece) {
+        if (listener != null) {
+            forgotten.addElements(forgotten.size(), piece.defined[labels.indexOf(objects)]);
+        }
         for (int i = 0; i < labels.size(); i++) {
             labels.get(i).forget(piece.defined[i]);
         }
@@ -250,7 +319,8 @@ final class Outline implements Roster {
         }
         writer.enter(branch.value, branch.kind);
         List<Piece> children = branch.children;
-        for (int i = 0; i < children.size(); i++) {
+        for (int i = 0, part = 0; i < children.size(); i++) {
+            part = branch == root ? enterFields(part, children.get(i)) : 0;
             switch (children.get(i)) {
                 case Branch inner -> rewrite(inner, splice, depth + 1);
                 case Block block -> pass(block);

@@ -128,8 +128,9 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public @Nullable StateEdit edit(Object body, byte[] state, ChangeTracker tracker) {
-        StateEdit edit = tracker.edit(kinds, scratch, body, state);
+    public @Nullable StateEdit edit(
+            Object body, byte[] state, ChangeTracker tracker, ChangeTracker.@Nullable Listener listener) {
+        StateEdit edit = tracker.edit(kinds, scratch, body, state, listener);
         if (edit != null) {
             drafts.take(body); // its bytes may be overwritten
         }

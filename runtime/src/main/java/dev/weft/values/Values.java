@@ -31,7 +31,7 @@ public interface Values {
 
     /** What has changed since that state, as far as the tracker was told. Null if the body needs an ordinary save. */
     @Nullable
-    StateEdit edit(Object body, byte[] state, ChangeTracker tracker);
+    StateEdit edit(Object body, byte[] state, ChangeTracker tracker, ChangeTracker.@Nullable Listener listener);
 
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);

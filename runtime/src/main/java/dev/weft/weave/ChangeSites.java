@@ -1,5 +1,6 @@
 package dev.weft.weave;
 
+import dev.weft.objects.Statics;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
@@ -378,6 +379,17 @@ final class ChangeSites {
         return operands;
     }
 
+    /** Whether the call leaves woven code and the JDK's plain classes with something mutable, and not just to print it. */
+    private boolean mayChangeUnseen(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        return site.owner.purity.exposes(owner, name, call.typeSymbol())
+                && !JdkEffects.isKnown(owner, name)
+                && !Statics.isLogger(Names.dotted(owner))
+                && !call.typeSymbol().parameterList().stream()
+                        .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
+    }
+
     private void call(int index, InvokeInstruction call) {
         MethodTypeDesc type = call.typeSymbol();
         List<Operand> operands = operands(
@@ -387,7 +399,7 @@ final class ChangeSites {
                 call.name().stringValue(),
                 type);
         operands.removeIf(operand -> operand.index < 0 && isFreshBuilder(index));
-        if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type)) {
+        if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type) || mayChangeUnseen(call)) {
             site.hook("changingUnseen");
         }
         if (call.opcode() != Opcode.INVOKESTATIC

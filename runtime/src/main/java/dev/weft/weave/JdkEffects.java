@@ -151,4 +151,11 @@ final class JdkEffects {
                 && type.parameterCount() > 0
                 && type.parameterType(0).equals(ConstantDescs.CD_Object);
     }
+
+    /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */
+    static boolean isKnown(String owner, String method) {
+        return ACCESSOR.matcher(owner).matches()
+                || owner.matches("java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*")
+                || (owner.startsWith("java/io/") && method.matches("(write|print|append|format).*"));
+    }
 }

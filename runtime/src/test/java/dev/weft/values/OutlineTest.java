@@ -146,7 +146,7 @@ class OutlineTest {
             GraphWriter afresh = new GraphWriter(kinds, new Out(), ValueCodec.MAX_STATE_BYTES, new Object[] {stock});
             afresh.writeBody(stock, kinds.ofBody(Stock.class));
             byte[] expected = afresh.out.toBytes();
-            StateEdit edit = codecs.codec.edit(stock, state, tracker);
+            StateEdit edit = codecs.codec.edit(stock, state, tracker, null);
             byte[] patch = edit == null ? null : edit.patch(TRAILER);
             if (patch != null) {
                 byte[] stored = afresh.out.raw(TRAILER, 0, TRAILER.length).toBytes();
@@ -187,7 +187,7 @@ class OutlineTest {
         run.items.forEach(item -> item.amount++);
         run.tracker.changed(run.stock.byKey, "new");
         run.stock.byKey.put("new", new Item());
-        StateEdit edit = codecs.codec.edit(run.stock, run.state, run.tracker);
+        StateEdit edit = codecs.codec.edit(run.stock, run.state, run.tracker, null);
         Stock saved = codecs.load(Stock.class, edit.apply(true));
         assertThat(saved.byKey).containsKey("new");
         assertThat(saved.byKey.values()).filteredOn(item -> item.amount > 0).hasSizeLessThan(100);
@@ -198,7 +198,7 @@ class OutlineTest {
         Run run = new Run(0);
         run.save();
         run.told(run.items.getFirst()).amount++;
-        assertThat(codecs.codec.edit(run.stock, run.state, run.tracker)).isNotNull();
+        assertThat(codecs.codec.edit(run.stock, run.state, run.tracker, null)).isNotNull();
         run.save();
     }
 
@@ -207,6 +207,6 @@ class OutlineTest {
         Run run = new Run(0);
         run.save();
         run.told(run.items.getFirst()).note = new ThreadLocal<>();
-        assertThat(codecs.codec.edit(run.stock, run.state, run.tracker)).isNull();
+        assertThat(codecs.codec.edit(run.stock, run.state, run.tracker, null)).isNull();
     }
 }

@@ -1,10 +1,15 @@
 package dev.weft.tests.differential.programs;
 
+import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +30,7 @@ import java.util.stream.Stream;
 
 /** A large state is saved from reports of what has changed. Each way to change it is the last before a failover. */
 public final class LargeStates {
-    private static final int WAYS = 27;
+    private static final int WAYS = 30;
 
     private LargeStates() {}
 
@@ -45,6 +50,23 @@ public final class LargeStates {
         @Override
         public String toString() {
             return amount + Arrays.toString(history) + notes;
+        }
+    }
+
+    static final class Outside {
+        static final Map<String, Entry> LENT = new ConcurrentHashMap<>();
+        static int nothing;
+    }
+
+    @Shared
+    static class Stranger {
+        String change(String key) {
+            try {
+                Outside.LENT.get(key).notes.add("changed");
+                return "changed";
+            } catch (RefusedError e) {
+                return "refused";
+            }
         }
     }
 
@@ -78,6 +100,19 @@ public final class LargeStates {
 
         synchronized void save() {
             saves++;
+        }
+
+        /** From now on its parts are claimed. */
+        synchronized void reachOutside() {
+            saves += Outside.nothing;
+        }
+
+        /** Gives a static an entry that is saved by an edit, and one that has left the state. */
+        synchronized void lend(int round) {
+            String key = "new-" + round;
+            entries.put(key, new Entry());
+            Outside.LENT.put(key, entries.get(key));
+            Outside.LENT.put("gone", entries.remove("key-" + round));
         }
 
         synchronized void add(String key, Entry entry) {
@@ -117,10 +152,25 @@ public final class LargeStates {
                 case 23 -> Collections.swap(list, round, 200);
                 case 24 -> saves += recent.get(round) - round;
                 case 25 -> random.nextLong();
+                case 26 -> MemorySegment.ofArray(ballast).set(ValueLayout.JAVA_BYTE, round, (byte) 1);
+                case 27 ->
+                    List.of(entries.get(key), entries.get("key-1")).parallelStream()
+                            .forEach(entry -> entry.amount++);
+                case 28 -> addByReflection(list, round);
                 default -> {
                     var _ = Stream.of(key)
                             .collect(Collectors.groupingBy(each -> each, () -> groups, Collectors.toList()));
                 }
+            }
+        }
+
+        private static void addByReflection(List<Integer> list, int number) {
+            try {
+                Collections.class
+                        .getMethod("addAll", Collection.class, Object[].class)
+                        .invoke(null, list, new Object[] {number});
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException(e);
             }
         }
 
@@ -149,14 +199,27 @@ public final class LargeStates {
     }
 
     public static Object everyWayToChangeItIsSaved(Run run) {
-        return IntStream.range(0, WAYS)
+        return IntStream.range(0, 2 * WAYS)
                 .mapToObj(way -> {
                     Ledger ledger = run.get(Ledger.class, 3 * way);
+                    if (way >= WAYS) {
+                        ledger.reachOutside();
+                    }
                     int digest = begin(ledger);
-                    ledger.change(way, run.round());
+                    ledger.change(way % WAYS, run.round());
                     return way + ":" + digest;
                 })
                 .toList();
+    }
+
+    @Differs("[refused, changed]")
+    public static Object anEditClaimsWhatItAddsAndFreesWhatItDrops(Run run) {
+        Ledger ledger = run.get(Ledger.class);
+        ledger.reachOutside();
+        begin(ledger);
+        ledger.lend(run.round());
+        Stranger stranger = run.get(Stranger.class);
+        return List.of(stranger.change("new-" + run.round()), stranger.change("gone"));
     }
 
     public static Object aPartIsSavedWhileItIsBeingConstructed(Run run) {

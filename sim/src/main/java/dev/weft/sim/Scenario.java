@@ -16,6 +16,7 @@ enum Scenario {
     TWO_OUT(5, Scripts::twoOut),
     CALLERS_OUT_OF_REACH(100, scripts -> scripts.interrupts().callersOutOfReach()),
     HEAD_CUT_OFF(100, scripts -> scripts.interrupts().headCutOff()),
+    TRACKERS_AND_CALLERS_LOST(100, scripts -> scripts.interrupts().trackersAndCallersLost()),
     TRACKERS_LOST(100, scripts -> scripts.interrupts().trackersLost()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);

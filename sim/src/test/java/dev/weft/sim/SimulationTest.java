@@ -75,6 +75,11 @@ class SimulationTest {
     }
 
     @Test
+    void anInterruptIsNotLostWithItsTrackersAndCallers() throws InterruptedException {
+        assertPasses(2, Scenario.TRACKERS_AND_CALLERS_LOST);
+    }
+
+    @Test
     void anInterruptTakesTwoHopsAlsoAfterItsTrackerIsLost() throws InterruptedException {
         assertPasses(1, Scenario.TRACKERS_LOST);
     }

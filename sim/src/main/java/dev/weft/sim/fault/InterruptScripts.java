@@ -71,7 +71,7 @@ public final class InterruptScripts {
                         Stream.of(origin), chain.stream().limit(CALLERS).map(owner))
                 .flatMap(host -> host.machine.hosts.stream())
                 .toList();
-        workload.stop(); // other plans could lose both a caller and their tracker, which P3 does not cover
+        workload.stop(); // other plans could lose both a caller and their tracker; see trackersAndCallersLost
         // An object's first call saves, which a fault would hold up.
         workload.sleepAtEndOf(objects, origin, 0);
         faults.after(2 * SECOND, () -> {
@@ -108,6 +108,39 @@ public final class InterruptScripts {
                     SECOND,
                     () -> cluster.wires.cut((from, to) -> from != to && to == head && cluster.nodes.contains(from)));
             cancelAll();
+        });
+    }
+
+    /**
+     * Every node but the head's freezes, so no search can succeed, and a caller may die too. The interrupts must then be
+     * raised as soon as the nodes are back, or their threads must fail.
+     */
+    public void trackersAndCallersLost() {
+        startSleepers();
+        MemberHost head = owner.apply(chain.getLast());
+        MemberHost caller = owner.apply(chain.get(1));
+        boolean callerDies = timeline.chance(0.5);
+        long outage = timeline.between(500 * MILLI, 1_500 * MILLI);
+        faults.after(2 * SECOND, () -> {
+            // It counts as touching the head too, since 200 ms are not promised here.
+            faults.strike(Fault.PAUSE, cluster.nodes, outage, () -> {
+                List<Runnable> ends = cluster.nodes.stream()
+                        .filter(node -> node != head && !(callerDies && node == caller))
+                        .map(Faults::pause)
+                        .toList();
+                return () -> ends.forEach(Runnable::run);
+            });
+            if (callerDies) {
+                faults.strike(Fault.KILL, List.of(caller), 8 * SECOND, () -> Faults.kill(List.of(caller), () -> {}));
+            }
+            plans.forEach(plan -> workload.interrupt(plan, interrupter));
+            faults.after(
+                    outage + (callerDies ? 5 * SECOND : LIMIT_NANOS),
+                    () -> plans.stream()
+                            .filter(plan -> !raised.contains(plan) && !(callerDies && plan.isDone()))
+                            .findFirst()
+                            .ifPresent(
+                                    plan -> timeline.fail("P4", plan + " has neither found its interrupt nor failed")));
         });
     }
 

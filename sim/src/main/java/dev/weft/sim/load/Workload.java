@@ -333,6 +333,9 @@ public final class Workload {
         live.remove(plan);
         if (failure == null) {
             succeeded++;
+            // The runtime never sees an ordinary thread end. One that is interrupted outside all shared calls meets
+            // what it
+            // has inherited only at its next call, and until then its interrupt acknowledges nothing.
             if (!plan.ordinary) {
                 plan.seen = plan.causes();
             }

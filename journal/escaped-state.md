@@ -78,8 +78,8 @@ the first version of this design and of the [new rule](unlocked-writes.md), besi
   its caller acknowledged a lost write, in 21 of 4,000 cases.
 - A value that was claimed just before an undoing, and stored just after, could never be changed again.
 
-The model was wrong too, three times. A `wait` ends a hold, so its tasks go free. A holder's mutator that changes nothing
-leaves nothing to keep. And a failed call's own undoing may fail later calls, so a case makes none after it.
+The model was wrong too, three times. A `wait` ends a hold, so its tasks go free. A holder's mutator that changes nothing, or a
+swap that it reverses, leaves nothing to keep. And a failed call's own undoing may fail later calls, so a case makes none after it.
 
 ## Constants of libraries
 

@@ -186,7 +186,7 @@ final class JdkCollections {
                 }
             }
 
-            /** A fair lock would otherwise go first to a waiter that the snapshot has stopped. */
+            // A fair lock would otherwise go first to a waiter that the snapshot has stopped.
             private ReentrantLock barge(Object queue) {
                 ReentrantLock own = (ReentrantLock) lock.require(queue);
                 while (!own.tryLock()) {

@@ -1,5 +1,7 @@
 package dev.weft.tests.seeded;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.weft.tests.seeded.Change.Route;
 import dev.weft.tests.seeded.Change.Verb;
 import java.util.ArrayList;
@@ -17,6 +19,9 @@ import java.util.Set;
  * slow call is under way.
  */
 final class Rule {
+    /** Stands among the fields for the first and the last container having changed places. */
+    private static final int SWAPPED = -1;
+
     /** A state that may be the saved one, and the fields that the holder has changed since. */
     private record Save(List<Integer> state, Set<Integer> unreleased) {}
 
@@ -65,15 +70,25 @@ final class Rule {
         return List.copyOf(next);
     }
 
-    private Set<Integer> parts(Set<Integer> some, List<Change> more) {
-        Set<Integer> parts = new HashSet<>(some);
-        more.forEach(change -> parts.addAll(change.verb() == Verb.SWAP ? Set.of(0, 2) : Set.of(part(change))));
+    /** A container's change goes with it to its new field, and a second swap cancels the first. */
+    private Set<Integer> unreleased(Set<Integer> before, List<Change> held) {
+        Set<Integer> parts = new HashSet<>(before);
+        for (Change change : held) {
+            if (change.verb() == Verb.SWAP) {
+                parts = parts.stream()
+                        .map(part -> part == 0 || part == 2 ? 2 - part : part)
+                        .collect(toCollection(HashSet::new));
+                var _ = parts.remove(SWAPPED) || parts.add(SWAPPED);
+            } else if (change.flips()) { // a holder's write that changes nothing leaves nothing to keep or to undo
+                parts.add(part(change));
+            }
+        }
         return parts;
     }
 
     /** The holder has got hold of what the change is for, or has passed it on. */
     void reached(Change change) {
-        usedByHolder.addAll(parts(Set.of(), List.of(change)));
+        usedByHolder.addAll(change.verb() == Verb.SWAP ? Set.of(0, 2) : Set.of(part(change)));
         holderInDoubt |= change.route() != Route.DIRECT;
     }
 
@@ -93,24 +108,20 @@ final class Rule {
                         .filter(change -> change.verb() == Verb.ASSIGN)
                         .map(this::part)
                         .forEach(unreleased::remove);
-                next.add(new Save(apply(save.state, others), parts(unreleased, effective(held))));
+                next.add(new Save(apply(save.state, others), unreleased(unreleased, held)));
             }
         }
         for (int done = 0; mayBeWhole && done <= held.size(); done++) {
             List<Integer> state = apply(apply(live, held.subList(0, done)), others);
-            next.add(new Save(state, parts(Set.of(), effective(held.subList(done, held.size())))));
+            next.add(new Save(state, unreleased(Set.of(), held.subList(done, held.size()))));
         }
         live = apply(apply(live, held), others);
         saves = next;
     }
 
-    /** A holder's write that changes nothing leaves nothing to keep or to undo. */
-    private static List<Change> effective(List<Change> held) {
-        return held.stream().filter(Change::flips).toList();
-    }
-
     private boolean meets(Change change, Set<Integer> holders) {
-        return change.verb() != Verb.ASSIGN && holders.contains(part(change));
+        boolean moved = holders.contains(SWAPPED) && (part(change) == 0 || part(change) == 2);
+        return change.verb() != Verb.ASSIGN && (moved || holders.contains(part(change)));
     }
 
     private boolean mayMeetTheHolder(Change change) {

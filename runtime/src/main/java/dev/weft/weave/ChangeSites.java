@@ -49,7 +49,7 @@ final class ChangeSites {
     private record InLoop(int last, int source) {}
 
     private final MethodWeaver site;
-    private final Map<Operands.Value, Integer> producers = new IdentityHashMap<>();
+    private final IdentityHashMap<Operands.Value, Integer> producers = new IdentityHashMap<>();
     private final Map<Integer, InLoop> inLoops = new HashMap<>();
     private final Map<Integer, List<InLoop>> loopEntries = new HashMap<>();
     private final Map<Integer, List<InLoop>> loopExits = new HashMap<>();
@@ -322,8 +322,7 @@ final class ChangeSites {
                         loop.noneMatch(other -> (other instanceof StoreInstruction store && store.slot() == load.slot())
                                 || (other instanceof IncrementInstruction step && step.slot() == load.slot()));
                     case FieldInstruction read ->
-                        field(read) instanceof FieldInfo field
-                                && !field.is(ClassFile.ACC_VOLATILE)
+                        isPlain(field(read))
                                 && site.operands.input(index, 0).isThis
                                 && loop.noneMatch(other -> other instanceof FieldInstruction write
                                         && write.opcode() == Opcode.PUTFIELD
@@ -336,6 +335,10 @@ final class ChangeSites {
                                 && isInvariant(producer(index, 1), head, end);
                     case null, default -> false;
                 };
+    }
+
+    private static boolean isPlain(@Nullable FieldInfo field) {
+        return field != null && !field.is(ClassFile.ACC_VOLATILE);
     }
 
     /** Reads an invariant value ahead of its loop, which may run no round, so nothing may be thrown. */

@@ -90,13 +90,15 @@ final class TaskSites {
     }
 
     private static boolean takesTask(String owner, String name) {
-        return isFuture(owner)
+        return keepsCallbacks(owner)
                 || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
                         && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted")));
     }
 
-    private static boolean isFuture(String owner) {
-        return owner.equals("java/util/concurrent/CompletableFuture")
+    /** Whether it keeps callbacks for other threads to run. */
+    private static boolean keepsCallbacks(String owner) {
+        return owner.equals("java/util/concurrent/SubmissionPublisher")
+                || owner.equals("java/util/concurrent/CompletableFuture")
                 || owner.equals("java/util/concurrent/CompletionStage");
     }
 
@@ -106,7 +108,7 @@ final class TaskSites {
 
     private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {
         if (TASKS.contains(parameter)
-                || (CALLBACKS.contains(parameter) && isFuture(call.owner().asInternalName()))) {
+                || (CALLBACKS.contains(parameter) && keepsCallbacks(call.owner().asInternalName()))) {
             return "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();

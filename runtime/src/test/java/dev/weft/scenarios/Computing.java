@@ -96,6 +96,7 @@ public class Computing {
             }
             tallies = groups;
         }
+        sum += tallies.values().stream().mapToLong(tally -> tally.sum).sum();
     }
 
     private static long fibonacci(int n) {

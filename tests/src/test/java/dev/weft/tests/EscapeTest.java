@@ -251,7 +251,10 @@ class EscapeTest {
                 "");
         try {
             log().addThroughTheStatic();
-            assertThat(log().read()).as("the list was refilled in place").isEqualTo("[first, line] 0");
+            Faults.kill(Weft.get(Box.class, key).node());
+            assertThat(retrying(log()::read))
+                    .as("the list was refilled in place")
+                    .isEqualTo("[first, line] 0");
         } catch (RefusedError refused) {
             assertThat(refused).hasMessageContaining("writes undone");
             assertThat(log().read()).isEqualTo("[first] 0");

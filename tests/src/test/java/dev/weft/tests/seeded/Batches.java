@@ -47,6 +47,7 @@ final class Batches {
         assertThat(batches.faults.size())
                 .as("cases that broke the rule:%n%s", batches.report())
                 .isZero();
+        assertThat(batches.acknowledged).as("acknowledged writes").isGreaterThan(4L * count);
     }
 
     private void runOne(int firstSeed, int size) throws Exception {

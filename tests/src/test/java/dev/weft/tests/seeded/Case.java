@@ -15,7 +15,9 @@ import dev.weft.tests.seeded.Depot.Then;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -64,6 +66,10 @@ final class Case {
 
     private List<Change> slowChanges = List.of();
     private LogicalThread<Boolean> slowCall;
+
+    /** The fields whose containers the static has got during this hold, so that nothing can have replaced them. */
+    private final Set<Integer> published = new HashSet<>();
+
     private boolean swapped;
     private boolean crashesHere;
 
@@ -134,6 +140,7 @@ final class Case {
             startASlowCall();
         }
         story.add("a holder enters");
+        published.clear();
         holder = Weft.start(() -> throughTheDoomed ? doomed.call(hold) : hold.run());
         tell(List.of(), Then.STAY);
         for (int steps = 2 + random.nextInt(6); steps > 0 && tokens < Kind.TOKENS - 12; steps--) {
@@ -261,6 +268,7 @@ final class Case {
     private void publish(int field) {
         story.add("the static gets " + field);
         depot.publish(field);
+        published.add(field);
     }
 
     private void holderChanges(List<Change> changes) throws Exception {
@@ -268,12 +276,15 @@ final class Case {
         if (tell(changes, random.nextInt(4) == 0 ? Then.CALL_ANOTHER : Then.STAY)) {
             rule.race(changes, List.of(), false);
         } else {
-            refused();
+            refused(changes.getFirst());
         }
     }
 
-    private void refused() {
+    private void refused(Change change) {
         story.add("  not made");
+        require(
+                change.route() != Route.STATIC || holder == null || !published.contains(change.field()),
+                "the object's own change to a part that it has was refused");
         refusedEscapes++;
     }
 
@@ -287,7 +298,7 @@ final class Case {
     private void callBeside(Change change) throws Exception {
         story.add("call: " + change);
         if (!call(change)) {
-            refused();
+            refused(change);
             return;
         }
         acknowledged++;
@@ -441,6 +452,7 @@ final class Case {
         join(List.of(), lastCalls, holder != null || crashesHere);
         if (holder != null) {
             requireHolderGets(ThreadFailedError.class);
+            holder = null;
             afterTheHold(false);
         } else if (crashesHere) {
             check();

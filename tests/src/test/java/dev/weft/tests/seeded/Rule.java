@@ -102,7 +102,7 @@ final class Rule {
         boolean mayBeWhole = others.stream().anyMatch(this::mayMeetTheHolder);
         Set<Save> next = new HashSet<>();
         for (Save save : saves) {
-            if (undone || others.stream().noneMatch(change -> meets(change, save.unreleased))) {
+            if (undone || others.stream().noneMatch(change -> buildsOnTheHolder(change, save))) {
                 Set<Integer> unreleased = new HashSet<>(save.unreleased);
                 others.stream()
                         .filter(change -> change.verb() == Verb.ASSIGN)
@@ -117,6 +117,12 @@ final class Rule {
         }
         live = apply(apply(live, held), others);
         saves = next;
+    }
+
+    /** A holder who has put a container back as it was saved has left nothing in it to build on. */
+    private boolean buildsOnTheHolder(Change change, Save save) {
+        return meets(change, save.unreleased)
+                && (save.unreleased.contains(SWAPPED) || save.state.get(change.field()) != live(change.field()));
     }
 
     private boolean meets(Change change, Set<Integer> holders) {

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -357,6 +358,16 @@ public final class Escapes {
         private final List<Integer> pending = new ArrayList<>();
         private List<Integer> batch = new ArrayList<>(List.of(1));
 
+        synchronized String publish(int number) throws Exception {
+            Future<?> done;
+            try (var publisher = new SubmissionPublisher<Integer>()) {
+                done = publisher.consume(pending::add);
+                publisher.submit(number);
+            }
+            done.get();
+            return pending.toString();
+        }
+
         /** Names no static. */
         void file(Drawer drawer) {
             drawer.kept = pending;
@@ -378,6 +389,10 @@ public final class Escapes {
             ((List<?>) Drawer.TOP.kept).clear();
             return "changed";
         });
+    }
+
+    public static Object aPublishersConsumerIsATask(Run run) throws Exception {
+        return run.get(Clerk.class).publish(run.round());
     }
 
     public static Object aPartThatHasJustLeftTheStateIsHandedOver(Run run) throws Exception {

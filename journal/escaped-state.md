@@ -67,6 +67,14 @@ The safety argument is at the top of `objects.Parts`.
 | That test of the header inlined in the hook | 1.5 | 2.1 |
 | The same without the fence, which was not kept | 1.4 | 1.8 |
 
+`bin/bench-operations static-graph`, one run on a quiet 32-core machine, in calls a second:
+
+| Each call changes its list, and | First 3 s, with building the graph | Warm |
+| --- | --- | --- |
+| uses no static | 18,398 | 21,418 |
+| reads a road of the graph | 17,246 | 23,372 |
+| keeps that road in its state | 16,594 | 22,918 |
+
 Each save of a body with claims also walks its state once more.
 
 ## What the seeded cases found
@@ -78,8 +86,8 @@ the first version of this design and of the [new rule](unlocked-writes.md), besi
   its caller acknowledged a lost write, in 21 of 4,000 cases.
 - A value that was claimed just before an undoing, and stored just after, could never be changed again.
 
-The model was wrong too, three times. A `wait` ends a hold, so its tasks go free. A holder's mutator that changes nothing, or a
-swap that it reverses, leaves nothing to keep. And a failed call's own undoing may fail later calls, so a case makes none after it.
+The model was wrong too, three times. A `wait` ends a hold, so its tasks go free. A holder's changes that cancel out, or
+change nothing, leave nothing to keep. And a failed call's own undoing may fail later calls, so a case makes none after it.
 
 ## Constants of libraries
 

@@ -61,6 +61,20 @@ either, and saves a freeze and a thaw in each batch.
 The two changes were not measured apart. Encrypting records ourselves, with keys exported from TLS, would save a few more
 native calls, and was rejected: the library should own the record layer.
 
+## 400 nodes on one machine
+
+`peak` at 3,000 plans a second on 32 cores, with data on tmpfs and a kill. One run of each build, which differ in much besides.
+
+| build | plans done a second | packets a plan | compilers' cores | outcome |
+| --- | --- | --- | --- | --- |
+| these links and sockets, 2,000,000 objects | about 2,100 | about 250 | 1.5 | after the kill nearly every node lost its lease |
+| and quieter failure handling, 400,000 objects | about 2,000 | about 210 | 1.8 | 234 late interrupts |
+| and saves asked about only after a fault; code compiled at the start | 2,994 | about 62 | 0.2 | 36 late interrupts, all after the kill |
+
+Probes were the suspect for the extra packets, and were not the cause. Counting messages by type on 80 overloaded nodes showed
+that slow hops set off a timer which asked primaries about saves: 36 messages a plan instead of 9, which slowed the hops further.
+The last run still filled the machine, at 10 ms a plan, so a kill leaves it no slack.
+
 ## What went wrong
 
 - A silent connection was closed and dialled again. So a round trip above 0.9 s got a healthy peer evicted: its answer never

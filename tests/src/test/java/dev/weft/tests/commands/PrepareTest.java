@@ -35,6 +35,9 @@ class PrepareTest {
         for (Role role : List.of(Role.NODE, Role.CLIENT, Role.CONTROLLER, Role.TOOL)) {
             assertThat(classLog(weft, role, "-Xmx1g")).as(role.toString()).contains(CACHED);
         }
+        assertThat(flags(weft, Role.NODE)).containsPattern("AOTReplayTraining += true");
+        assertThat(flags(weft, Role.NODE, "-XX:TieredStopAtLevel=1")).containsPattern("AOTCompileEagerly += true");
+        assertThat(flags(weft, Role.NODE, "-XX:-TieredCompilation")).containsPattern("AOTReplayTraining += false");
         assertThat(classLog(weft, Role.TOOL, "-Xshare:off")).contains(FROM_JAR);
         assertThat(classLog(weft, Role.TOOL, "-XX:-UseCompactObjectHeaders")).contains(FROM_JAR);
 
@@ -71,6 +74,16 @@ class PrepareTest {
             return files.filter(file -> file.getFileName().toString().startsWith(prefix))
                     .findAny()
                     .orElseThrow();
+        }
+    }
+
+    private static String flags(Installation weft, Role role, String... options)
+            throws IOException, InterruptedException {
+        List<String> all = Stream.concat(Stream.of("-XX:+PrintFlagsFinal"), Stream.of(options))
+                .toList();
+        try (Command version =
+                Command.start(weft.command(role, all, List.of("--version")).redirectErrorStream(true))) {
+            return version.awaitSuccess();
         }
     }
 

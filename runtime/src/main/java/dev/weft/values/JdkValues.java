@@ -209,6 +209,7 @@ final class JdkValues {
                 name,
                 0,
                 JdkKind.headOnly((buffer, writer) -> {
+                    @SuppressWarnings("UnnecessaryStringBuilder") // it takes over the buffer's insides
                     StringBuilder view = new StringBuilder(0);
                     slots.forEach(slot -> slot.copy(buffer, view));
                     writeChars(view, writer);

@@ -94,7 +94,6 @@ final class LoneNode implements AutoCloseable {
             case "members" -> Collections.nCopies(nodes, someNode);
             case "stableEpoch" -> Math.min(epoch, stableUpTo);
             case "hasUnclaimedLoans" -> false;
-            case "isLarge" -> nodes > 32;
             default -> epoch;
         });
         List<Membership.Listener> listeners = new ArrayList<>();

@@ -53,9 +53,11 @@ class PiecesTest {
         call(new byte[] {7});
         assertThat(((Call) next()).payload()).containsExactly(7);
 
-        Message message;
-        for (node.hear(new PieceTaken()); (message = next()) instanceof Piece piece; node.hear(new PieceTaken())) {
+        node.hear(new PieceTaken());
+        Message message = next();
+        for (; message instanceof Piece piece; message = next()) {
             arrived.writeBytes(piece.bytes());
+            node.hear(new PieceTaken());
         }
         assertThat(Arrays.mismatch(arrived.toByteArray(), large)).isEqualTo(-1);
         assertThat(((Call) message).payload()).isEmpty();

@@ -52,6 +52,29 @@ Running a holder's parallel stream sequentially would have been safe at no cost 
 for every element makes a read-only stream pay several lock operations each. So a stream's functions only carry their giver, and enter
 a frame at their first change. Wrapping the stream's spliterator would have cost less still, but comparators, combiners and stages after a sort run outside it.
 
+## What it costs
+
+One run each on a machine that was heavily loaded, so only the orders of magnitude count. The large object has 300,000 entries, and its holder has changed one.
+
+| | merging | the rule |
+| --- | --- | --- |
+| a parallel stream of 2,000 stores under the monitor | 660 ms | 23 ms |
+| a parallel sum over 100,000 parts | 45 ms | 150 ms |
+| `hits++` beside the large object's holder | 2.0 s | 0.3 s |
+| adding to a small queue there | 2.5 s | 1.4 s; 4.1 s before it compared only the fields that the call had used |
+| a `toString` there | 0.5 s | 0.4 s |
+
+Patching a number into the saved bytes would make the counter's save cheap, and was not built.
+
+## Wrong guesses with the rule
+
+- *That walking an object's frames is rare.* A method that takes the monitor in a block is a call without it before and after. Each hold then
+  walked a hot object's 2,300 parked frames, which took 45% of its node on 100 machines. The cell now lists its few unsettled frames, and a watch begins at the first mark.
+- *That an iterator changes the collection that was saved.* A `HashSet`'s changes the map inside it, which no saved state names.
+- *That an undone task may be refused every store.* Its handler could then not even complete a future. Only changes to parts are refused.
+- *That a snapshot may use locks.* A stopped thread held a `Properties`' monitor, whose `forEach` the codec called. The same goes for the runtime's own monitors, which are spin locks now.
+- *That the stack probe was cheap.* It ran at each call after a thread's 256th without parking, and was 59% of a loop of calls within one node. Such a thread now yields instead.
+
 ## Wrong guesses while merging
 
 Each was a wrong answer to "whose change is this?", which the rule no longer asks of bytes.
@@ -83,4 +106,3 @@ Each was a wrong answer to "whose change is this?", which the rule no longer ask
   A deque is lined up from its other end too.
 - *That a blocking call can change only a field's own queue.* A `put` into a queue in a plain map came between the frame's
   save and its next note, and was never saved.
-- *That a snapshot may give up waiting after 50 ms.* A thread in a longer sort was then saved with elements doubled and missing.

@@ -13,6 +13,7 @@ import dev.weft.thread.Application;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.values.JdkLocks;
+import dev.weft.values.JdkTypes;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
 import java.util.Set;
@@ -165,6 +166,11 @@ final class Bodies implements Application {
     @Override
     public boolean isPart(Object body, Object object) {
         return Parts.partsNow(Identity.require(body)).contains(object);
+    }
+
+    @Override
+    public boolean isConcurrent(Object object) {
+        return JdkTypes.isConcurrent(object.getClass());
     }
 
     @Override

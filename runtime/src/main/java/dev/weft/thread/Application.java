@@ -57,6 +57,11 @@ public interface Application {
         return true;
     }
 
+    /** Whether threads can hand each other values through the object without a lock. */
+    default boolean isConcurrent(Object object) {
+        return false;
+    }
+
     /** Whether nothing in the value can change. */
     default boolean isPlain(@Nullable Object value) {
         return true;

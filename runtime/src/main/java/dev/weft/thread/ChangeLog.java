@@ -20,6 +20,7 @@ final class ChangeLog {
     private @Nullable Object latest;
     private boolean incomplete;
     private boolean hasPart;
+    private long fields;
     private long assigned;
 
     /** Null stands for an object that is not known. */
@@ -46,9 +47,11 @@ final class ChangeLog {
         }
     }
 
-    void foundPart() {
+    /** One of the objects is in the state. These fields count as changed, wherever it is by the time of the save. */
+    void foundPart(long in) {
         try (var _ = lock.lock()) {
             hasPart = true;
+            fields |= in;
         }
     }
 
@@ -59,9 +62,15 @@ final class ChangeLog {
         }
     }
 
-    void assign(long fields) {
+    long foundIn() {
         try (var _ = lock.lock()) {
-            assigned |= fields;
+            return fields;
+        }
+    }
+
+    void assign(long more) {
+        try (var _ = lock.lock()) {
+            assigned |= more;
         }
     }
 
@@ -103,6 +112,7 @@ final class ChangeLog {
             latest = null;
             incomplete = false;
             hasPart = false;
+            fields = 0;
             assigned = 0;
         }
     }

@@ -109,7 +109,7 @@ final class Changes {
             buildsOnHolder |= !parts.isEmpty() && holderMayHaveChanged(1L << value.getKey(), value.getValue());
         }
         fields |= (log.assigned() & ~assigned) | diff.fieldsWith(objects, assigned, frame.touched());
-        fields |= log.isIncomplete() ? frame.touched() : 0;
+        fields |= log.foundIn() | (log.isIncomplete() ? frame.touched() : 0);
         return new Unsaved(List.of(frame), diff.sharing(fields), values, buildsOnHolder);
     }
 

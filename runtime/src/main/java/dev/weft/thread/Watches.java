@@ -60,9 +60,8 @@ final class Watches {
             return; // the code runs for a save or an undoing
         }
         ChangeLog log = logOf(frame);
-        if (target != null && log != null && log == frame.log && !log.has(target) && isSavedPart(frame, target)) {
-            watchHolder(frame, frame.touched());
-            log.foundPart();
+        if (target != null && log != null && log == frame.log && !log.has(target)) {
+            meet(frame, log, target);
         }
         // A snapshot empties the log, so the report must come after the last one that precedes the change.
         do {
@@ -136,10 +135,22 @@ final class Watches {
         return frame.isInHold() ? (hold == null ? null : hold.log) : frame.cell.holder == null ? null : frame.log;
     }
 
-    private boolean isSavedPart(Frame frame, Object target) {
-        SharedHold hold = frame.cell.sharedHold;
+    /** A call is about to change the object for the first time. */
+    private void meet(Frame frame, ChangeLog log, Object target) {
         byte[] state = frame.cell.state();
-        return !isKnown(hold, frame.touched()) && state != null && app.wasPart(frame.body(), state, target);
+        if (state == null) {
+            return;
+        }
+        if (app.wasPart(frame.body(), state, target)) {
+            watchHolder(frame, frame.touched());
+            log.foundPart(0);
+        } else if (app.isConcurrent(target) && (frame.touched() & held(frame.cell)) != 0) {
+            // The holder may have made it, and may empty and drop it before the call saves. A lock would rule that out.
+            long fields = app.compare(frame.body(), state).fieldsWith(List.of(target), 0, 0);
+            if (fields != 0) {
+                log.foundPart(fields);
+            }
+        }
     }
 
     private static boolean isKnown(@Nullable SharedHold hold, long fields) {

@@ -107,6 +107,7 @@ class BesideAHolderTest {
         SPIN,
         ASSIGN,
         ORDER_OF_USE,
+        BATCH,
         STREAM,
         STREAM_OF_PARTS,
         EXECUTOR,
@@ -124,6 +125,7 @@ class BesideAHolderTest {
         private int hits;
         private String note = "saved";
         private List<String> tags = new ArrayList<>();
+        private volatile Queue<String> batch;
         private final AtomicBoolean stop = new AtomicBoolean();
         private final AtomicInteger progress = new AtomicInteger();
         private final Queue<String> events = new ConcurrentLinkedQueue<>();
@@ -189,6 +191,12 @@ class BesideAHolderTest {
                     cancelled = true;
                     note = "held";
                     tags.add("held");
+                }
+                case BATCH -> {
+                    batch = new ConcurrentLinkedQueue<>();
+                    Gates.stopAt(key);
+                    done.addAll(batch);
+                    batch = null;
                 }
                 case ORDER_OF_USE -> recent.put("held", "");
                 case STREAM -> IntStream.range(0, squares.length).parallel().forEach(i -> squares[i] = (long) i * i);
@@ -334,6 +342,11 @@ class BesideAHolderTest {
                     each.remove();
                 }
             }
+        }
+
+        void addToTheBatch(String gate) {
+            batch.add("free");
+            Gates.stopAt(gate);
         }
 
         void lookUp() {
@@ -522,6 +535,19 @@ class BesideAHolderTest {
         beside(Hold.ITEMS, Planner::dropByIterator, "1 {items=3, names=[held]!}");
         beside(Hold.ORDER_OF_USE, Planner::lookUp, "1 {recent=[new, held, old]}");
 
+        // By the time that the call saves, what it changed is in no state, old or new.
+        Scene batch = new Scene().start(Hold.BATCH);
+        batch.planner.await(batch.key);
+        LogicalThread<?> adder = Weft.start(() -> {
+            batch.planner.addToTheBatch(batch.key + " call");
+            return null;
+        });
+        batch.planner.await(batch.key + " call");
+        batch.planner.open(batch.key);
+        batch.paused().planner.open(batch.key + " call");
+        adder.join(EVENTUALLY);
+        batch.leaves("1 {done=[free]}");
+
         Scene cancelled = new Scene().start(Hold.EVENT).paused();
         cancelled.planner.log("cancelled");
         cancelled.holder.interrupt();
@@ -572,7 +598,8 @@ class BesideAHolderTest {
                         undone.planner.spoil();
                     }
                 })
-                .isInstanceOf(RefusedError.class);
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Planner.spoiler");
         Gates.outcome(undone.key + " open").complete("");
         assertThat(Gates.outcome(undone.key).get()).contains("RefusedError");
         undone.isLeft("0 {}");

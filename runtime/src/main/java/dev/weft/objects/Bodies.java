@@ -69,6 +69,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public void initialise(Ref ref) {
+        catalog.typeOf(ref);
+    }
+
+    @Override
     public Object construct(Frame frame) throws Throwable {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
         space.knownClasses.requireNoOrphans(identity.type, space.threads);

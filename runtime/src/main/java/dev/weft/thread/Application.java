@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * logical thread, without the loop lock. Sets of fields are bit masks, as in {@link Frame}.
  */
 public interface Application {
+    /** Runs the static initialisers of the object's class, which must not find a frame that has no body yet. */
+    default void initialise(Ref ref) {}
+
     /** Runs the constructor of {@code frame.ref()}, and calls {@link Frame#bind} before any code can use the body. */
     Object construct(Frame frame) throws Throwable;
 

@@ -210,6 +210,7 @@ final class Operations {
     }
 
     private Object construct(Strand strand, Cell cell) {
+        site.app.initialise(cell.ref);
         Frame frame;
         try (var _ = site.loop.lock()) {
             frame = cell.push(strand);

@@ -14,7 +14,7 @@ failed 53,000 plans, delayed errors by up to 31 s, made 189 epochs and evicted t
 | --- | --- |
 | Longer limits, and members naming the peers that they wait for | The earlier design; see [scale](scale.md#after-the-third-round). It chose better victims, but a busy member was still evicted |
 | Refuse a renewal to a member that has not reported, and end the barrier one lease later | Not built. A member that is passed over comes back with loans and stuck threads that the view never showed, so it would have to give up its incarnation. That is eviction for being busy again |
-| Make the report depend on nothing but the member's own loop | Built. A member that can renew can report, so the ordinary lease already bounds the barrier |
+| Make the report end in time whatever other members do | Built. A member that can renew can report, so the ordinary lease already bounds the barrier |
 | Count a thread that is parked in the runtime as stopped, since its handlers are skipped | Not built. Library code such as `FutureTask` can swallow the error, and the application's next statements then run |
 | The origin asks each member of the chain | Not built. Its question can overtake a call that is in flight, which needs timed tombstones, and all the work falls on the client |
 | An echo down the chain, behind the calls on the same links | Built. We had once feared a case for each member that dies during it. There is one: the barrier answers for whatever is behind an evicted member |
@@ -24,12 +24,13 @@ its own callees had. Two members that find the death at once, with a callback be
 
 A first sketch of the barrier let an earlier fence end once a second lost member's lease was over. That member may have had an object
 of the first one's shard on loan, whose holder runs on elsewhere until the second eviction. So an unreported member joins the two fences.
-Both faults were found on paper. `EchoModelTest` was written with the echo, before the runtime used it, and found nothing in 100,000
+Both faults were found on paper. `EchoModelTest` was written with the echo, before the runtime used it, and at first found nothing in 100,000
 orders. It does not model loans or stuck threads; the simulation does.
 
-**The price.** A monitor that was on the lost node is given out once the frames inside it have stopped. Frames further out, on members
-that are told later, may still be in their handlers. In one process they would be too. To wait for them a report would have to wait
-for peers again.
+**The price.** A monitor that was on the lost node is given out after the barrier. At first that covered only the frames inside it, so
+frames further out could still be in their handlers. The lost node's caller now holds its report back for them too, but for 2 s at most:
+with no limit, one slow member would again hold up every lost shard. It cannot list that monitor instead, since only the lost node knew of it.
+The model caught the first form of this, which asked only the members before the caller: after a callback, others lie between it and the lost one.
 
 ## Measured
 

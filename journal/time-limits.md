@@ -52,7 +52,7 @@ One wrong guess was to stop watching a chain's members 2 s after a heartbeat las
 the very member that is lost, and goes unreported for up to 4 s. 2 of 5,000 random seeds were late.
 
 Another was to let load excuse every call. On three cores, power cuts a few seconds apart gave errors after 5.0 and 6.7 s: the cold nodes
-had said that they were busy, and no controller was left to evict them. So load no longer excuses a call that has waited for a shard that
+had said that they were busy, and no controller was left to evict them. So load no longer excuses a call that has waited to join (7.9 s in the next run) or for a shard that
 is out, or whose origin has lost its lease.
 
 **What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Follows the threads that {@link Fence} has declared dead until they are fenced, and reports to the barrier.
  *
  * <p>The member reports an epoch once each thread that died here before it or of it has stopped here, or is listed as
- * stuck. That waits for no other member and for no later death, and every thread stops or is listed within
- * {@link #LONGEST_STUCK_NANOS}. So a member whose loop runs well enough to keep its lease also reports.
+ * stuck. The caller of an evicted member also waits for the frames further out. None of that waits for a later death, or for
+ * longer than {@link #LONGEST_STUCK_NANOS}. So a member whose loop runs well enough to keep its lease also reports.
  */
 final class DeadWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DeadWatch.class);
@@ -53,7 +53,7 @@ final class DeadWatch {
 
     private final Set<Strand> resting = new LinkedHashSet<>();
 
-    /** The dead that may still run in an object or monitor here are in one of these, as of their last review. */
+    /** The dead that hold the report back, and those that it lists, as of their last review. */
     private final Set<Strand> unwinding = new HashSet<>();
 
     private final Map<Strand, View.Stuck> stuck = new LinkedHashMap<>();
@@ -86,7 +86,7 @@ final class DeadWatch {
     void add(Strand strand, Death death) {
         kick(strand, death);
         setAttention(true);
-        if (mayRunInside(strand)) {
+        if (mayRunInside(strand) || death.echo.awaitsOuterFrames()) {
             unwinding.add(strand);
         }
         reviewSoon(strand);
@@ -224,14 +224,19 @@ final class DeadWatch {
         }
         anyRuns |= runs;
         if (!mayRunInside(strand)) {
-            unwinding.remove(strand);
+            death.echo.stoppedHere();
             stuck.remove(strand);
+            if (!death.echo.awaitsOuterFrames() || age > LONGEST_STUCK_NANOS || site.expelled() != null) {
+                unwinding.remove(strand);
+            }
         } else if (age > stuckNanos(strand) && unwinding.remove(strand)) {
             stuck.put(strand, new View.Stuck(strand.id, death.monitors));
             anyNewlyStuck = true;
         }
-        if (inside) {
-            anyUnwinds |= !stuck.containsKey(strand);
+        if (stuck.containsKey(strand)) {
+            death.echo.stoppedHere();
+        } else if (inside) {
+            anyUnwinds = true;
         } else {
             stopped(strand, death, runs);
         }
@@ -247,7 +252,7 @@ final class DeadWatch {
             closedShards.remove(strand);
             site.rollbacks.fenced(strand);
         }
-        if (!runs) {
+        if (!runs && !unwinding.contains(strand)) {
             watched.remove(strand);
             if (!fenced) {
                 resting.add(strand);

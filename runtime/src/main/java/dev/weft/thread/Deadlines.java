@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * or when a member of the chain in that heartbeat has not been heard for 4 s. Load must fail nobody, so those 4 s do not
  * run while this member, or one that has its threads, is short of CPU.
  *
- * <p>Load is no excuse for a thread that has waited for a shard that is out of service, nor while this member has no lease
+ * <p>Load is no excuse for a thread that has waited to join or for a shard that is out of service, nor while this member has no lease
  * and so can expect no eviction. Threads that queue for a lock would each wait their 4 s for such a shard in turn. So after
  * a {@linkplain Outages.Length#LONG long outage} the queue is no excuse either, and the call fails 4 s after it began.
  */
@@ -70,6 +70,7 @@ final class Deadlines {
     /** Calls that may fall due before the next scan. */
     private final Set<Strand> near = new LinkedHashSet<>();
 
+    private final long joinedNanos;
     private long pausedNanos;
     private long loadedNanos;
     private long busyUntilNanos;
@@ -77,7 +78,8 @@ final class Deadlines {
     Deadlines(Site site, Pulse pulse) {
         this.site = site;
         this.pulse = pulse;
-        busyUntilNanos = site.loop.nanoTime();
+        joinedNanos = site.loop.nanoTime();
+        busyUntilNanos = joinedNanos;
     }
 
     /** It stands still while this process is paused. */
@@ -165,13 +167,16 @@ final class Deadlines {
         return site.loop.nanoTime() - call.sinceNanos;
     }
 
-    /** A call is seen within a period. If it seems older, this process was paused or slow. */
+    /** A call is seen within a period. If it seems older, it waited for this member to join, or this process was slow. */
     private Watch newWatch(Route call) {
-        boolean slow = pulse.isBusy() || pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
-        long age = slow ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call);
+        boolean waitedToJoin = joinedNanos - call.sinceNanos > 0;
+        boolean paused = !waitedToJoin && pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
+        long shortAge = Math.min(age(call), Heartbeats.PERIOD_NANOS);
         Watch watch = new Watch(call);
-        watch.progressAt = clock() - age;
-        watch.progressWhileRunningAt = runningClock() - age;
+        watch.progressAt = clock() - (paused || pulse.isBusy() ? shortAge : age(call));
+        watch.progressWhileRunningAt = runningClock() - (paused ? shortAge : age(call));
+        watch.unservedAt = watch.progressWhileRunningAt;
+        watch.outage = waitedToJoin ? Outages.Length.SHORT : Outages.Length.NONE;
         return watch;
     }
 

@@ -19,6 +19,8 @@ import java.util.List;
  *       to an earlier member, which only confirms that it has the notice.
  *   <li>An evicted member cannot say whom it called. All those parts have it in their footprints, so they find out from
  *       the view, and the barrier answers for them.
+ *   <li>The barrier also frees the evicted member's own monitors. So its caller asks the members before it to stop their parts,
+ *       and holds its report back for their answers. Those wait for nothing else.
  * </ul>
  *
  * <pre>
@@ -62,6 +64,11 @@ final class Echo {
     /** Members that wait until the state is past {@code STOPPING}. */
     private final LongArrayList askers = new LongArrayList();
 
+    /** Members before an evicted one that have yet to say that their own parts have stopped; and those that ask it of this one. */
+    private final LongArrayList outer = new LongArrayList(0);
+
+    private final LongArrayList inner = new LongArrayList(0);
+
     /** The barrier answers for awaited members that are gone, once this epoch is stable. 0 if none is. */
     private long barrierEpoch;
 
@@ -88,12 +95,32 @@ final class Echo {
                 ask(footprint.member(i), Dead.Answer.WHEN_STOPPED);
             }
         }
+        boolean borders = intact < footprint.size();
         for (Callee callee : callees) {
+            borders |= cluster.isGone(callee.member);
             if (callee.footprintSize <= intact) {
                 boolean isCallback = indexOf(footprint, callee.member) < own;
                 ask(callee.member, isCallback ? Dead.Answer.AT_ONCE : Dead.Answer.WHEN_STOPPED);
             }
         }
+        for (int i = 0; borders && own < intact && i < intact; i++) {
+            if (footprint.member(i) != cluster.self() && !outer.contains(footprint.member(i))) {
+                outer.add(footprint.member(i));
+                cluster.send(footprint.member(i), new Dead(thread, Dead.Answer.WHEN_STOPPED_THERE, reason));
+            }
+        }
+    }
+
+    /** Whether a frame outside the evicted member's may still be running its handlers. */
+    boolean awaitsOuterFrames() {
+        outer.removeIf((long member) -> cluster.isGone(member));
+        return !outer.isEmpty();
+    }
+
+    /** The thread can run in no object or monitor here any more, or is listed as stuck. Call again after each question. */
+    void stoppedHere() {
+        inner.forEach((long asker) -> cluster.send(asker, new Stopped(thread, true)));
+        inner.clear();
     }
 
     /** Where the footprint first names the member, or else its size. */
@@ -107,7 +134,7 @@ final class Echo {
 
     /** Makes the origin begin its echo, and give the thread's callers their error. */
     void tellOrigin() {
-        if (thread.origin() != cluster.self()) {
+        if (thread.origin() != cluster.self() && !outer.contains(thread.origin())) {
             cluster.send(thread.origin(), new Dead(thread, Dead.Answer.NONE, reason));
         }
     }
@@ -122,6 +149,8 @@ final class Echo {
     void asked(long by, Dead.Answer answer) {
         if (answer == Dead.Answer.WHEN_STOPPED && state == State.STOPPING) {
             askers.add(by);
+        } else if (answer == Dead.Answer.WHEN_STOPPED_THERE) {
+            inner.add(by);
         } else {
             answerAtOnce(cluster, by, thread, answer);
         }
@@ -130,13 +159,14 @@ final class Echo {
     /** Also serves a member that has no part of the thread: it had none, or forgot it after it had stopped. */
     static void answerAtOnce(Cluster cluster, long to, ThreadId thread, Dead.Answer answer) {
         if (answer != Dead.Answer.NONE) {
-            cluster.send(to, new Stopped(thread));
+            cluster.send(to, new Stopped(thread, answer == Dead.Answer.WHEN_STOPPED_THERE));
         }
     }
 
-    /** Returns whether that was the last answer awaited. */
-    boolean answered(long by) {
-        return awaited.rem(by) && awaited.isEmpty();
+    /** Returns whether that was the last answer awaited of its kind. */
+    boolean answered(long by, Stopped answer) {
+        LongArrayList open = answer.local() ? outer : awaited;
+        return open.rem(by) && open.isEmpty();
     }
 
     /**
@@ -148,7 +178,7 @@ final class Echo {
     boolean advance(boolean holdsAnything) {
         if (state == State.STOPPING && hasAllAnswers()) {
             state = State.STOPPED;
-            askers.forEach((long asker) -> cluster.send(asker, new Stopped(thread)));
+            askers.forEach((long asker) -> cluster.send(asker, new Stopped(thread, false)));
             if (holdsAnything && thread.origin() != cluster.self()) {
                 ask(thread.origin(), Dead.Answer.WHEN_STOPPED);
             }

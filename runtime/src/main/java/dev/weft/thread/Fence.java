@@ -97,13 +97,16 @@ final class Fence implements Echo.Cluster {
                 Echo.answerAtOnce(this, from, notice.thread(), notice.answer());
             } else {
                 die(strand, notice.reason()).echo.asked(from, notice.answer());
+                if (notice.answer() == Dead.Answer.WHEN_STOPPED_THERE) {
+                    dead.reviewSoon(strand);
+                }
             }
         });
     }
 
     void confirmed(long from, Stopped answer) {
         Strand strand = site.strands.get(answer.thread());
-        if (strand != null && strand.death != null && strand.death.echo.answered(from)) {
+        if (strand != null && strand.death != null && strand.death.echo.answered(from, answer)) {
             dead.reviewSoon(strand);
         }
     }

@@ -28,7 +28,7 @@ sealed interface Message extends Writable {
                         ThreadId.read(in), in.varint(), in.varint(), Deps.read(in), Interrupt.Leg.values()[in.u8()]);
             case 3 -> new Raised(in.varint());
             case 4 -> new Dead(ThreadId.read(in), Dead.Answer.values()[in.u8()], in.string());
-            case 5 -> new Stopped(ThreadId.read(in));
+            case 5 -> new Stopped(ThreadId.read(in), in.bool());
             case 6 -> new Join(in.varint(), ThreadId.read(in), in.bool());
             case 7 -> new Joined(in.varint(), Reply.read(in));
             case 8 -> new Unjoin(in.varint(), ThreadId.read(in));
@@ -225,6 +225,7 @@ sealed interface Message extends Writable {
         enum Answer {
             NONE,
             AT_ONCE,
+            WHEN_STOPPED_THERE,
             WHEN_STOPPED
         }
 
@@ -235,11 +236,12 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** Answers {@link Dead}. */
-    record Stopped(ThreadId thread) implements Message {
+    /** Answers {@link Dead}. It is {@code local} if that asked only about the part on the sender. */
+    record Stopped(ThreadId thread, boolean local) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(5));
+            out.bool(local);
         }
     }
 

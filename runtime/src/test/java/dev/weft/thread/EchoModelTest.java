@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
  * leaves monitors on other members. Any member may give up on it or crash at any moment, and views, messages and unwinding
  * take any time. Each seed picks one order of all that.
  *
- * <p>Safety: once a live member frees a monitor, no part of the thread runs on any live member, then or later. Liveness:
+ * <p>Safety: once a live member frees a monitor, no part of the thread runs on any live member, then or later. The same
+ * holds once the barrier ends, if the only fault was the crash of a member in mid-call. Liveness:
  * when nothing more can happen, no member remembers a dead thread.
  */
 class EchoModelTest {
@@ -35,6 +36,7 @@ class EchoModelTest {
         NOTHING,
         REPORTS,
         ORIGINS_ANSWER,
+        OUTER_FRAMES,
         CALLBACK_NOTICE
     }
 
@@ -51,7 +53,8 @@ class EchoModelTest {
 
     @Test
     void eachRuleIsNeeded() {
-        for (Omitted rule : List.of(Omitted.REPORTS, Omitted.ORIGINS_ANSWER, Omitted.CALLBACK_NOTICE)) {
+        for (Omitted rule :
+                List.of(Omitted.REPORTS, Omitted.ORIGINS_ANSWER, Omitted.OUTER_FRAMES, Omitted.CALLBACK_NOTICE)) {
             int seed = 0;
             while (seed < 1_000_000 && new Run(seed, rule).violation() == null) {
                 seed++;
@@ -69,6 +72,9 @@ class EchoModelTest {
     private record Call(Kind kind, Footprint footprint) {}
 
     private record Return() {}
+
+    /** As on the real links, a message waits until its receiver has the view that its sender had. */
+    private record Letter(int fence, Object message) {}
 
     /** One entry of a member's Java stack. */
     private sealed interface Entry {}
@@ -99,7 +105,7 @@ class EchoModelTest {
         private final Omitted omitted;
         private final List<Member> members = new ArrayList<>();
         private final Map<Long, Integer> evictedAt = new HashMap<>();
-        private final Map<Long, ArrayDeque<Object>> links = new TreeMap<>();
+        private final Map<Long, ArrayDeque<Letter>> links = new TreeMap<>();
         private int movesLeft;
         private int stable;
         private long monitors;
@@ -119,15 +125,20 @@ class EchoModelTest {
 
         @Nullable
         String violation() {
+            int faults = 0;
+            boolean soleLoss = false;
             int faultsLeft = random.nextInt(1, 4);
             for (List<Runnable> steps = steps(); !steps.isEmpty() || faultsLeft > 0; steps = steps()) {
                 if (faultsLeft > 0 && (steps.isEmpty() || random.nextInt(15) == 0)) {
                     faultsLeft--;
-                    members.get(random.nextInt(MEMBERS)).strike();
+                    Member struck = members.get(random.nextInt(MEMBERS));
+                    struck.strike();
+                    soleLoss = faults++ == 0 && struck.crashed && struck.serves();
                 } else {
                     steps.get(random.nextInt(steps.size())).run();
                 }
-                if (freed && anyLive(member -> member.part != null && member.part.runs())) {
+                if ((freed || (soleLoss && stable > 0))
+                        && anyLive(member -> member.part != null && member.part.runs())) {
                     return "a part runs after a monitor was freed";
                 }
             }
@@ -144,8 +155,8 @@ class EchoModelTest {
             members.forEach(member -> member.addSteps(steps));
             links.forEach((link, queue) -> {
                 Member to = members.get((int) (link % 10) - 1);
-                if (!queue.isEmpty() && !to.crashed) {
-                    steps.add(() -> to.receive(link / 10, queue.remove()));
+                if (!queue.isEmpty() && !to.crashed && to.fence >= queue.element().fence) {
+                    steps.add(() -> to.receive(link / 10, queue.remove().message));
                 }
             });
             int next = stable + 1;
@@ -167,6 +178,10 @@ class EchoModelTest {
                 this.self = self;
             }
 
+            boolean serves() {
+                return part != null && part.stack.stream().anyMatch(Serving.class::isInstance);
+            }
+
             void strike() {
                 if (random.nextBoolean()) {
                     crashed = true;
@@ -175,9 +190,14 @@ class EchoModelTest {
                 }
             }
 
+            /** It waits for outer frames with no time limit, so that a cycle of such waits would show. */
             boolean hasReported(int epoch) {
-                return fence >= epoch
-                        && (part == null || part.echo == null || !part.runs() || part.afterEpoch >= epoch);
+                Part here = part;
+                boolean holdsBack = here != null
+                        && here.echo != null
+                        && here.afterEpoch < epoch
+                        && (here.runs() || (omitted != Omitted.OUTER_FRAMES && here.echo.awaitsOuterFrames()));
+                return fence >= epoch && !holdsBack;
             }
 
             void addSteps(List<Runnable> steps) {
@@ -262,8 +282,12 @@ class EchoModelTest {
                     case Call call -> called(from, call);
                     case Return _ when here != null && here.echo == null -> returned(here);
                     case Dead dead when here == null -> Echo.answerAtOnce(this, from, THREAD, dead.answer());
-                    case Dead dead -> die(here, false).asked(from, dead.answer());
-                    case Stopped _ when here != null && here.echo != null -> mustReview |= here.echo.answered(from);
+                    case Dead dead -> {
+                        die(here, false).asked(from, dead.answer());
+                        mustReview |= dead.answer() == Dead.Answer.WHEN_STOPPED_THERE;
+                    }
+                    case Stopped stopped
+                    when here != null && here.echo != null -> mustReview |= here.echo.answered(from, stopped);
                     default -> {}
                 }
             }
@@ -335,6 +359,7 @@ class EchoModelTest {
 
             private void review(Part here, Echo echo) {
                 mustReview = false;
+                echo.stoppedHere();
                 if (echo.advance(here.holds > 0 && omitted != Omitted.ORIGINS_ANSWER)) {
                     freed |= here.holds > 0;
                     part = null;
@@ -342,7 +367,7 @@ class EchoModelTest {
             }
 
             private void post(long to, Object message) {
-                links.computeIfAbsent(10 * self + to, _ -> new ArrayDeque<>()).add(message);
+                links.computeIfAbsent(10 * self + to, _ -> new ArrayDeque<>()).add(new Letter(fence, message));
             }
 
             @Override

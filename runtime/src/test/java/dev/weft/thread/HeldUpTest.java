@@ -40,7 +40,7 @@ class HeldUpTest {
             assertThat(node.reports).contains(fence);
             node.underLock(site -> assertThat(site.strands).containsKey(caller.thread()));
 
-            node.hear(new Message.Stopped(caller.thread()));
+            node.hear(new Message.Stopped(caller.thread(), false));
             node.awaitTicks(3);
             node.underLock(site -> assertThat(site.strands).isEmpty());
         }

@@ -17,7 +17,7 @@ import java.util.Map;
  * <p>An epoch is stable when each older member has reported it, or was evicted at or before it and has no lease. So a later
  * fence does not hold up an earlier one, unless it evicts a member that never reported the earlier one.
  *
- * <p>The barrier has no time limit, and evicts nobody. A report waits for nothing but the member's own loop, and a member
+ * <p>The barrier has no time limit, and evicts nobody. A member bounds the waits of its own report, and a member
  * whose loop does not run loses its lease.
  */
 final class Barrier {

@@ -25,7 +25,9 @@ its own callees had. Two members that find the death at once, with a callback be
 A first sketch of the barrier let an earlier fence end once a second lost member's lease was over. That member may have had an object
 of the first one's shard on loan, whose holder runs on elsewhere until the second eviction. So an unreported member joins the two fences.
 Both faults were found on paper. `EchoModelTest` was written with the echo, before the runtime used it, and at first found nothing in 100,000
-orders. It does not model loans or stuck threads; the simulation does.
+orders. Seed 423,694 of a million then showed a real fault, which 50,000 seeds of the simulation had not. A member forgot a dead thread once
+its callees had answered, but a chain of two callbacks could still come back to it and run. It now waits for the origin's answer.
+The model leaves out loans and stuck threads, which the simulation has.
 
 **The price.** A monitor that was on the lost node is given out after the barrier. At first that covered only the frames inside it, so
 frames further out could still be in their handlers. The lost node's caller now holds its report back for them too, but for 2 s at most:

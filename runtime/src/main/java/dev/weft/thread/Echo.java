@@ -72,6 +72,9 @@ final class Echo {
     /** The barrier answers for awaited members that are gone, once this epoch is stable. 0 if none is. */
     private long barrierEpoch;
 
+    /** A callback may still come, and would start the thread afresh on a member that had forgotten its death. */
+    private boolean mayBeCalledBack;
+
     private State state = State.STOPPING;
 
     Echo(Cluster cluster, ThreadId thread, String reason) {
@@ -95,6 +98,7 @@ final class Echo {
                 ask(footprint.member(i), Dead.Answer.WHEN_STOPPED);
             }
         }
+        mayBeCalledBack = own < intact && !callees.isEmpty();
         boolean borders = intact < footprint.size();
         for (Callee callee : callees) {
             borders |= cluster.isGone(callee.member);
@@ -179,7 +183,7 @@ final class Echo {
         if (state == State.STOPPING && hasAllAnswers()) {
             state = State.STOPPED;
             askers.forEach((long asker) -> cluster.send(asker, new Stopped(thread, false)));
-            if (holdsAnything && thread.origin() != cluster.self()) {
+            if ((holdsAnything || mayBeCalledBack) && thread.origin() != cluster.self()) {
                 ask(thread.origin(), Dead.Answer.WHEN_STOPPED);
             }
         }

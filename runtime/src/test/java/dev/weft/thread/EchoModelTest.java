@@ -52,6 +52,11 @@ class EchoModelTest {
     }
 
     @Test
+    void aChainOfTwoCallbacksDoesNotStartTheThreadAfresh() {
+        assertThat(new Run(423_694, Omitted.NOTHING).violation()).isNull();
+    }
+
+    @Test
     void eachRuleIsNeeded() {
         for (Omitted rule :
                 List.of(Omitted.REPORTS, Omitted.ORIGINS_ANSWER, Omitted.OUTER_FRAMES, Omitted.CALLBACK_NOTICE)) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * for snapshots, and saved or undone, as a call is.
  */
 final class Errand {
+    static final Errand FOR_NOBODY = new Errand(null, List.of(), 0, null);
+
     private static final ThreadLocal<@Nullable Run> CURRENT = new ThreadLocal<>();
 
     /** Each is a pass over the state. A call that gives out more has its later tasks enter at once. */

@@ -42,7 +42,7 @@ final class Tasks {
         ObjectSpace space = ObjectSpace.installed();
         if (space == null
                 || task == null
-                || task.getClass().getClassLoader() == null
+                || (task.getClass().getClassLoader() == null && !isFunction(task))
                 || task instanceof Wrapper
                 || task instanceof SharedObject
                 || (!any
@@ -58,17 +58,19 @@ final class Tasks {
                 && (holdsParts || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
             tie(Bodies.identityIn(frame));
         }
-        Errand errand = Errand.ofTask(space, holdsParts);
-        if (task.getClass().isHidden() || isCallback(task)) {
-            return mayWrap && errand != null ? wrap(task, errand) : task;
+        // One that works for nobody says so, since the thread that runs it may be a worker that a holder started.
+        Errand errand = Objects.requireNonNullElse(Errand.ofTask(space, holdsParts), Errand.FOR_NOBODY);
+        if (isFunction(task) || isCallback(task)) {
+            return mayWrap ? wrap(task, errand) : task;
         }
-        if (errand == null) {
-            GIVEN.remove(task);
-        } else {
-            GIVEN.put(task, errand);
-            GIVEN_CLASSES.add(task.getClass());
-        }
+        GIVEN.put(task, errand);
+        GIVEN_CLASSES.add(task.getClass());
         return task;
+    }
+
+    /** A lambda, also one that the JDK has composed, or a proxy. It has no woven method that could check in. */
+    private static boolean isFunction(Object task) {
+        return task.getClass().isHidden() || Proxy.isProxyClass(task.getClass());
     }
 
     /** The body gives code to another thread. */

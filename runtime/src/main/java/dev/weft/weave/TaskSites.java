@@ -91,6 +91,8 @@ final class TaskSites {
 
     private static boolean takesTask(String owner, String name) {
         return keepsCallbacks(owner)
+                || (owner.equals("java/util/concurrent/Executors") && name.equals("callable"))
+                || (owner.equals("java/util/concurrent/ForkJoinTask") && name.startsWith("adapt"))
                 || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
                         && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted")));
     }

@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -208,7 +209,9 @@ class BesideAHolderTest {
                 case EXECUTOR -> {
                     List<String> alias = done;
                     Gates.POOL.submit(() -> alias.add("task")).get();
-                    Gates.POOL.submit(() -> hits++).get();
+                    Gates.POOL
+                            .submit(Executors.callable((Runnable) () -> hits++))
+                            .get();
                     Gates.POOL.invokeAll(List.of(() -> alias.add("one of all")));
                 }
                 case TASK_CALLS_BY_HANDLE ->
@@ -603,6 +606,28 @@ class BesideAHolderTest {
         Gates.outcome(undone.key + " open").complete("");
         assertThat(Gates.outcome(undone.key).get()).contains("RefusedError");
         undone.isLeft("0 {}");
+
+        // A worker that the holder started runs another thread's task, which is no part of the hold.
+        Scene shared = new Scene();
+        BlockingQueue<Runnable> work = new LinkedBlockingQueue<>();
+        Future<?> stranger = Gates.POOL.submit(() -> {
+            Gates.stopAt(shared.key);
+            return CompletableFuture.runAsync(() -> shared.planner.hit(), work::add)
+                    .get();
+        });
+        assertThatThrownBy(() -> {
+                    synchronized (shared.planner) {
+                        var _ = Gates.POOL.submit(() -> {
+                            work.take().run();
+                            return null;
+                        });
+                        Gates.outcome(shared.key + " open").complete("");
+                        stranger.get();
+                        shared.planner.spoil();
+                    }
+                })
+                .hasMessageContaining("Planner.spoiler");
+        shared.isLeft("0 {hits=1}");
 
         Scene released = new Scene();
         synchronized (released.planner) {

@@ -104,8 +104,33 @@ not help, since the parked threads are young and survive. What would help is all
 They now take 0.78 cores with their controllers and console, on an otherwise idle guest. Without pacing, a process that outruns a cycle
 near its heap's limit stops until the cycle is over.
 
-## A JDK race
+## Finalizers, and two equal method types
 
-Once, in about a hundred starts, `invokeExact` threw "handle's method type (Identity)Object but found (Identity)Object"
-for good: the JDK had interned two equal `MethodType`s. Caffeine and Jackson have reports of the same. Fifteen seconds of
-interning under each of three collectors did not reproduce it, so the cause is unknown. Weft now uses `invoke`.
+`invokeExact` threw "handle's method type (Identity)Object but found (Identity)Object" once in about a hundred starts, and later, at
+another call, in 3 of 84. The JDK compares method types by identity, and interns them in a table of weak references.
+
+Shenandoah in JDK 25.0.3 clears weak references to live objects. It marks what an object with a finalizer reaches as only
+"finalizable", and upgrades the mark when a strong path turns up. But it visits a class loader's own roots once in a cycle, with
+whichever strength comes first. A linked call site's method type is held only by those roots. So if a finalizable object leads to
+the loader first, the type leaves the table while the call site keeps it, and the next handle gets a second one. We inferred this from
+the collector's marking closure and the runs below, and found no report of it.
+
+Netty's allocator had the finalizers. A node no longer makes one, but TLS engines have them too, and so may any library.
+`CollectorOptionsTest` puts a loader at the end of a long chain, so that the finalizer wins:
+
+| Option | Runs of 10 that fail | |
+| --- | --- | --- |
+| none | 10 | |
+| `-XX:-ClassUnloadingWithConcurrentMark` | 10 | |
+| `-XX:-ClassUnloading` | 0 | Every loader is then a strong root, but an application that generates classes would grow without end. |
+| `--finalization=disabled` | 0 | Chosen. Finalizers are deprecated for removal, and Weft releases its TLS engines itself. |
+
+In real nodes that had Netty's allocator and no class cache, a thread that made a handle and collected, 60 times over, failed in one node of four.
+
+Wrong guesses:
+
+- A race in the table, or a plain fault in weak references. Loops of interning and collecting showed nothing, since they had no finalizer.
+- The class cache, and the identity hashes that Weft gives to classes. The first failure is older than both, and a class gets Weft's
+  hash only if it has none yet.
+
+`invoke` hid the fault at our own calls only. It stays, since it costs nothing and a client in the user's own JVM does not get our options.

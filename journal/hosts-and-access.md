@@ -15,9 +15,8 @@ A missing `/proc/PID` counted as proof, because `hidepid` was thought to hide on
 user in another group. Now `kill(pid, 0)` must give `ESRCH` too. Reading the mount's options was rejected, since it covers one way of
 hiding and the signal covers all. The call is linked at start, so that the first crash does not pay for it.
 
-Called with `invokeExact`, it stopped 3 of 84 starts of a node: `WrongMethodTypeException`, between two equal method types. The JDK compares
-them by identity, and had come to hold two. We guessed that the collector cleared a live weak reference, but a loop of collections and
-look-ups showed none, under Shenandoah or G1. The cause is unknown. With `invoke`, 130 of 130 starts got past the call.
+Called with `invokeExact`, it stopped 3 of 84 starts of a node: `WrongMethodTypeException`, between two equal method types.
+The cause was [in the collector](heap.md#finalizers-and-two-equal-method-types).
 
 ## The handshake on loopback
 

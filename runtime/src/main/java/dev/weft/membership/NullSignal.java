@@ -32,7 +32,7 @@ final class NullSignal {
     boolean findsNoProcess(long pid) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(STATE);
-            // Not invokeExact: the JDK can come to hold two equal method types, and that compares them by identity.
+            // Not invokeExact, which can fail in a user's own JVM that has Shenandoah and finalizers (journal/heap.md).
             int result = (int) kill.invoke(state, Math.toIntExact(pid), 0);
             return result != 0 && state.get(JAVA_INT, ERRNO) == ESRCH;
         } catch (Throwable e) {

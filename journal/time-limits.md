@@ -55,6 +55,10 @@ Another was to let load excuse every call. On three cores, power cuts a few seco
 had said that they were busy, and no controller was left to evict them. So load no longer excuses a call that has waited to join (7.9 s in the next run) or for a shard that
 is out, or whose origin has lost its lease.
 
+That did not cure it. With both rules, `weft check --nodes 4 --clients 2 --rate 100 --live 50 --seconds 100 --faults power-cut,machine
+--seed 11049711` on three cores still had 11 of 1,374 errors late, the slowest 7.9 s after its call began. We think that these calls were
+excused on cold nodes until the next power cut, but have not traced them. A bound on the excuse would end them, and fail healthy threads again.
+
 **What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether
 packets are lost or a core is full, and only the members' own ticks can tell. We chose to spare threads: while any member with an origin's
 threads is busy, that origin's clock stands, and its errors depend on evictions. In a large cluster near its limit that is most of the

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.values.Fields;
 import dev.weft.values.IdentityHashes;
 import dev.weft.values.Reachable;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -125,6 +126,9 @@ final class PartType {
         Class<?> owner = field.getDeclaringClass();
         if (owner.getClassLoader() != null || !Modifier.isFinal(field.getModifiers())) {
             return false;
+        }
+        if (MemorySegment.class.isAssignableFrom(owner)) {
+            return field.getType() == Object.class; // a heap segment's array
         }
         return field.getType().isArray()
                 ? Buffer.class.isAssignableFrom(owner)

@@ -18,14 +18,14 @@ final class JdkEffects {
             java/util/(Vector|Stack|Hashtable|Dictionary|Properties|Date|StringJoiner|\\w*Statistics|\\w*Random)|\
             java/util/concurrent/(Semaphore|CountDownLatch|atomic/(Atomic(?!\\w*Updater)|Long|Double)\\w*)|\
             java/util/random/.*|java/lang/(StringBuilder|StringBuffer|Appendable|Throwable|\\w*Exception|\\w*Error)|\
-            java/sql/(Date|Time|Timestamp)|java/nio/\\w*Buffer""");
+            java/sql/(Date|Time|Timestamp)|java/nio/\\w*Buffer|java/lang/foreign/MemorySegment""");
 
     private static final Pattern READER = Pattern.compile("""
             (get(?!And)|is|has|to|as[A-Z]|contains|peek|first|last|reduce|search|forEach|code|(next|previous)(Set|Clear)Bit|\
             sequenced|substring|subSequence|offsetBy|compareTo|chars|print).*|.*(Value|Capacity)|elementAt|\
             <init>|capacity|mappingCount|navigableKeySet|descendingKeySet|keys|elements|copyInto|empty|intersects|\
             (stringP|p)ropertyNames|after|before|await|position|limit|remaining|order|slice|duplicate|array|\
-            arrayOffset|wait|notify|notifyAll""");
+            arrayOffset|byteSize|mismatch|wait|notify|notifyAll""");
 
     /** They end in Value, but write. */
     private static final Set<String> WRITERS = Names.words("setValue setEmptyValue");
@@ -49,6 +49,8 @@ final class JdkEffects {
 
     private static final Set<String> BY_KEY =
             Names.words("add put putIfAbsent remove replace merge compute computeIfAbsent computeIfPresent");
+
+    private static final ClassDesc SEGMENT = ClassDesc.of("java.lang.foreign.MemorySegment");
 
     private JdkEffects() {}
 
@@ -82,6 +84,14 @@ final class JdkEffects {
             return method.equals("copyMemory")
                     ? index == 2
                     : index == 0 && method.matches("(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
+        }
+        if (owner.equals("java/lang/foreign/MemorySegment")) {
+            return method.equals("copy")
+                    && index > 0
+                    && (parameter.equals(SEGMENT) || parameter.equals(ConstantDescs.CD_Object));
+        }
+        if (parameter.equals(SEGMENT)) {
+            return true;
         }
         if (owner.startsWith("java/util/Base64$")) {
             return index == 1 && parameter.isArray();

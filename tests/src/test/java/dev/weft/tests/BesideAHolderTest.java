@@ -14,6 +14,8 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -352,6 +355,17 @@ class BesideAHolderTest {
             Gates.stopAt(gate);
         }
 
+        void writeThroughASegment(int way) {
+            MemorySegment segment = MemorySegment.ofArray(squares);
+            long[] ones = {1};
+            switch (way) {
+                case 0 -> segment.asSlice(8).set(ValueLayout.JAVA_LONG, 0, 1);
+                case 1 -> ValueLayout.JAVA_LONG.varHandle().set(segment, 0L, 1L);
+                case 2 -> MemorySegment.copy(ones, 0, segment, ValueLayout.JAVA_LONG, 0, 1);
+                default -> MemorySegment.copy(MemorySegment.ofArray(ones), ValueLayout.JAVA_LONG, 0, squares, 0, 1);
+            }
+        }
+
         void lookUp() {
             recent.get("old");
         }
@@ -441,12 +455,21 @@ class BesideAHolderTest {
         }
 
         Scene paused() throws InterruptedException {
-            pause.awaitCount(1);
+            while (pause.count() == 0) {
+                try {
+                    holder.join(Duration.ofMillis(5));
+                    throw new AssertionError("the holder returned before its pause");
+                } catch (ExecutionException e) {
+                    throw new AssertionError("the holder failed before its pause", e.getCause());
+                } catch (TimeoutException _) {
+                    // It is still on its way.
+                }
+            }
             return this;
         }
 
         void undo() throws InterruptedException {
-            pause.awaitCount(1);
+            paused();
             pause.add(1);
             assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
         }
@@ -525,6 +548,20 @@ class BesideAHolderTest {
                 Hold.ITEMS,
                 planner -> Weft.get(Planner.class, "{" + tag + "}helped").helpElsewhere(planner),
                 "0 {hits=1}");
+
+        // No undoing and no release comes between these calls and the kill, so each has saved its own write.
+        Scene assigned = new Scene().start(Hold.ASSIGN).paused();
+        assigned.planner.assign("call");
+        expected.put(assigned.planner, "0 {cancelled=true, note=call, tags=[call]}");
+        Scene counted = new Scene().start(Hold.ITEMS).paused();
+        counted.planner.hit();
+        counted.planner.log("free");
+        expected.put(counted.planner, "0 {events=[free], hits=1}");
+        for (int way = 0; way < 4; way++) {
+            Scene scene = new Scene().start(Hold.ITEMS).paused();
+            scene.planner.writeThroughASegment(way);
+            expected.put(scene.planner, "0 {squares=true}");
+        }
         allThatWasSeenIsSaved();
     }
 

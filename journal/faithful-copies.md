@@ -43,6 +43,13 @@ so it would tick twice as fast.
 A poison pill with a field that is not final was copied, so its consumer never stopped. Naming it would hide a change to it, and
 freezing it would break a tree's `NIL` node later and elsewhere. It is refused where it is copied, if its class compares it with `==`.
 
+## Singletons that have `equals`
+
+`writeReplace` is followed only for a class that goes by identity, since for a collection it would copy all of it twice at each load.
+That missed two cases. Joda-Time 2.1's chronologies override `equals` just to call Object's, so a copied `LocalDate` equalled no other;
+such an `equals` now counts as none. And Guava's empty collections lost their identity: a constant that is empty, and that its own hooks
+resolve to itself, is now written with its field's name. The hooks run once for the constant, not for each collection.
+
 ## Renamed classes
 
 An object's shard follows from its class's name, so the node that makes the new object does not have the old one.
@@ -53,4 +60,5 @@ An object's shard follows from its class's name, so the node that makes the new 
 | Ask every shard at each class's first object | Work for every pair of nodes, and it fails while any shard is down. |
 | Each node lists the classes that it has run with | Chosen. The shards are asked only after one class has gone and another has come. |
 
-A node with an empty folder has no list, so a backup that is restored under renamed classes is caught only by `weft check-app`.
+A node with an empty folder has no list, so at first a backup that was restored under renamed classes started afresh. `restore` now
+asks a node about each class in the file before it writes. Telling the nodes' lists instead would have had to reach every node.

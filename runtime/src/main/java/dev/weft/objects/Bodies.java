@@ -88,6 +88,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public boolean hasClass(String storedName) {
+        return catalog.has(storedName);
+    }
+
+    @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         Object body = identity.type.blank(identity);

@@ -49,6 +49,10 @@ final class Catalog implements Values.References {
         return type;
     }
 
+    boolean has(String storedName) {
+        return KnownClasses.isStoredName(storedName, loader);
+    }
+
     /** Reads state into a new body, whose transient fields' initialisers may call its methods. */
     void loading(Object body, Runnable read) {
         Identity identity = Identity.require(body);

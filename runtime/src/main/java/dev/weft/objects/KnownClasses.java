@@ -70,7 +70,7 @@ public final class KnownClasses {
         return known;
     }
 
-    private static boolean isStoredName(String name, ClassLoader loader) {
+    static boolean isStoredName(String name, ClassLoader loader) {
         try {
             Class<?> type = Class.forName(FormerNames.current(loader, name), false, loader);
             return type.isAnnotationPresent(Shared.class)

@@ -24,6 +24,11 @@ public interface Application {
      */
     Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
+    /** Whether a shared class stores its objects under this name. */
+    default boolean hasClass(String storedName) {
+        return true;
+    }
+
     /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. */
     byte[] invoke(Frame frame, byte[] request);
 

@@ -20,7 +20,9 @@ enum Op {
     CUT,
     RESUME,
     EXPORT,
-    IMPORT;
+    IMPORT,
+    /** Whether the shard's primary has a shared class for the objects that are stored under the name in the payload. */
+    HAS_CLASS;
 
     private static final Op[] ALL = values();
 

@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.placement.ShardMap;
 import dev.weft.wire.In;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,6 +37,11 @@ public final class SavedStates {
     public boolean isEmpty() {
         return IntStream.range(0, shards())
                 .allMatch(shard -> ask(Op.IS_EMPTY, shard, Reply.EMPTY).yes());
+    }
+
+    /** Whether the nodes' application could use objects that are stored under this class name. One node is asked. */
+    public boolean hasClass(String storedName) {
+        return ask(Op.HAS_CLASS, 0, storedName.getBytes(StandardCharsets.UTF_8)).yes();
     }
 
     /** Passes on every object as it was at one moment during the call; see {@link Exports}. One at a time. */

@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.wire.Out;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Runs each {@link Op} that is for a whole shard, on its primary. */
@@ -16,6 +17,10 @@ final class ShardOperations {
     }
 
     Reply run(Strand strand, Op op, Route route, byte[] payload) {
+        if (op == Op.HAS_CLASS) {
+            return Reply.of(
+                    site.app.hasClass(new String(payload, StandardCharsets.UTF_8))); // may load it, so without the lock
+        }
         int shard = route.shard;
         try (var _ = site.loop.lock()) {
             if (!site.serves(shard) || !site.membership.leased()) {

@@ -48,6 +48,21 @@ final class ClassFiles {
         }
     }
 
+    /** Whether its {@code equals} is Object's, or only hands the question on to that. */
+    static boolean equalsOnlyItself(Class<?> type) {
+        if (!overrides(type, "equals", Object.class)) {
+            return true;
+        }
+        List<Opcode> handsOn = List.of(Opcode.ALOAD_0, Opcode.ALOAD_1, Opcode.INVOKESPECIAL, Opcode.IRETURN);
+        ClassModel model = Internals.isJdk(type) ? null : maybeOf(type);
+        return model != null
+                && model.methods().stream()
+                        .filter(method -> method.methodName().equalsString("equals"))
+                        .flatMap(method -> code(method).stream())
+                        .allMatch(element -> !(element instanceof Instruction step) || handsOn.contains(step.opcode()))
+                && equalsOnlyItself(type.getSuperclass());
+    }
+
     private static @Nullable ClassModel maybeParse(@Nullable InputStream in) {
         try (in) {
             return in == null ? null : ClassFile.of().parse(in.readAllBytes());

@@ -10,7 +10,9 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +47,8 @@ final class SerialHooks {
             }
         }
         readResolve = maybeInherited(type, "readResolve");
-        writeReplace = type.isHidden() || ClassFiles.overrides(type, "equals", Object.class)
-                ? null
-                : maybeInherited(type, "writeReplace");
+        writeReplace =
+                type.isHidden() || !ClassFiles.equalsOnlyItself(type) ? null : maybeInherited(type, "writeReplace");
     }
 
     static SerialHooks of(Class<?> type) {
@@ -153,8 +154,28 @@ final class SerialHooks {
         }
     }
 
+    /** Whether it is an empty collection that Java's serialisation gives back as itself, as Guava's immutable ones. */
+    static boolean isEmptySingleton(Object value) {
+        MethodHandle replace = maybeInherited(value.getClass(), "writeReplace");
+        try {
+            return replace != null
+                    && (value instanceof Map<?, ?> map
+                            ? map.isEmpty()
+                            : value instanceof Collection<?> all && all.isEmpty())
+                    && resolveOnce(value, replace) == value;
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            return false;
+        }
+    }
+
     private @Nullable Object resolveOnce(Object copy) throws Throwable {
-        Object standIn = writeReplace == null ? copy : writeReplace.invoke(copy);
+        return resolveOnce(copy, writeReplace);
+    }
+
+    private static @Nullable Object resolveOnce(Object copy, @Nullable MethodHandle replace) throws Throwable {
+        Object standIn = replace == null ? copy : replace.invoke(copy);
         MethodHandle hook = standIn == null ? null : of(standIn.getClass()).readResolve;
         return hook == null ? standIn : hook.invoke(standIn);
     }

@@ -8,6 +8,7 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,14 +98,17 @@ final class ValueConstants {
 
     /** Null if anything in the value can change. */
     private @Nullable String maybeOrigin(Field field, Object value) {
+        String name = PREFIX + field.getDeclaringClass().getName() + " " + field.getName() + " ";
+        if (SerialHooks.isEmptySingleton(value)) {
+            return name + "empty"; // its fields may cache views
+        }
         boolean compared = Comparisons.isCompared(field.getDeclaringClass(), field.getName());
         Image image = Image.unnamed(kinds, value);
         byte[] bytes = image.bytes();
         if (bytes == null || !image.objects().stream().allMatch(part -> isFixed(kinds.of(part.getClass()), compared))) {
             return null;
         }
-        return PREFIX + field.getDeclaringClass().getName() + " " + field.getName() + " "
-                + Long.toHexString(Ref.hash(bytes, 0, bytes.length));
+        return name + Long.toHexString(Ref.hash(bytes, 0, bytes.length));
     }
 
     /** Reflection could still set a field that is not final, so that is trusted only where a copy would surely be wrong. */
@@ -116,8 +120,11 @@ final class ValueConstants {
                         && object.slots.values().stream().allMatch(slot -> ClassFiles.isEffectivelyFinal(slot.field)));
     }
 
-    /** Whether it is an application's class whose fields are final, or else private and plain. */
+    /** Whether it is a library's collection, or an application's class whose fields are final, or else private and plain. */
     static boolean mayBeFixed(Class<?> type, Collection<Slot> slots) {
+        if (Refusals.isAny(type, Map.class, Collection.class) && SerialHooks.writesItself(type)) {
+            return true;
+        }
         return !Internals.isJdk(type)
                 && (type.isRecord() || !slots.isEmpty())
                 && slots.stream()

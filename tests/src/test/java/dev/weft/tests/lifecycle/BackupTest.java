@@ -2,7 +2,10 @@ package dev.weft.tests.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.backup.BackupFile;
 import dev.weft.local.Ports;
+import dev.weft.model.Ref;
+import dev.weft.model.SavedState;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
@@ -38,6 +41,12 @@ class BackupTest {
             byte[] whole = Files.readAllBytes(file);
             Path cut = Files.write(folder.resolve("cut"), Arrays.copyOf(whole, whole.length / 2));
             assertRefused(weft("restore", cut, target), "cut short or damaged");
+            Path renamed = folder.resolve("renamed");
+            BackupFile.write(
+                    renamed,
+                    new BackupFile.Age(1, 1),
+                    sink -> sink.accept(new SavedState(Ref.of("com.acme.OldName", "north"), new byte[] {1})));
+            assertRefused(weft("restore", renamed, target), "objects of com.acme.OldName");
 
             assertThat(weft("restore", file, target).awaitSuccess()).contains("Restored 105 objects");
             Command.weft("run", "--dir", target, "--app", TestCluster.APP, Relay.Inspect.class.getName())

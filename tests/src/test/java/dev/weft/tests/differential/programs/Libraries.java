@@ -2,6 +2,7 @@ package dev.weft.tests.differential.programs;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ImmutableSet;
@@ -11,6 +12,7 @@ import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import io.vavr.control.Option;
+import java.io.Serializable;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Currency;
@@ -19,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import lombok.Builder;
 import lombok.EqualsAndHashCode;
 import lombok.Getter;
@@ -201,5 +205,74 @@ public final class Libraries {
             booked.add(dock.book(new Booking("b", note)));
         }
         return booked;
+    }
+
+    @Shared
+    static class Blanks {
+        private List<Object> kept = List.of();
+
+        /** Also asks for the views that they cache, although two objects hold them. */
+        synchronized String swap(List<Object> given) {
+            String seen = (kept.isEmpty() || areTheEmptyOnes(kept)) + " " + areTheEmptyOnes(given);
+            kept = given;
+            return seen + ((Map<?, ?>) kept.get(2)).entrySet() + ((Map<?, ?>) kept.get(2)).values();
+        }
+    }
+
+    private static List<Object> emptyOnes() {
+        return List.of(ImmutableList.of(), ImmutableSet.of(), ImmutableMap.of());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // identity is what is tested
+    private static boolean areTheEmptyOnes(List<Object> values) {
+        return IntStream.range(0, 3).allMatch(i -> values.get(i) == emptyOnes().get(i));
+    }
+
+    public static Object guavasEmptyCollectionsStayTheOneInstance(Run run) {
+        return IntStream.range(0, 6)
+                .mapToObj(i -> run.get(Blanks.class, i).swap(emptyOnes()))
+                .toList();
+    }
+
+    /** Interned, and with an {@code equals} that only says so, as Joda-Time's chronologies have had. */
+    static final class Calendar implements Serializable {
+        private static final long serialVersionUID = 1;
+        private static final Map<String, Calendar> BY_ZONE = new ConcurrentHashMap<>();
+
+        private final String zone;
+
+        private Calendar(String zone) {
+            this.zone = zone;
+        }
+
+        static Calendar of(String zone) {
+            return BY_ZONE.computeIfAbsent(zone, Calendar::new);
+        }
+
+        @Override
+        @SuppressWarnings({"RedundantOverride", "SuperCallToObjectMethod"}) // that is the case under test
+        public boolean equals(Object other) {
+            return super.equals(other);
+        }
+
+        @Override
+        public int hashCode() {
+            return zone.hashCode();
+        }
+
+        private Object writeReplace() {
+            return new Stub(zone);
+        }
+
+        private record Stub(String zone) implements Serializable {
+            private Object readResolve() {
+                return of(zone);
+            }
+        }
+    }
+
+    public static Object anInternedValueThatOnlyEqualsItself(Run run) throws Exception {
+        Calendar oslo = Calendar.of("Oslo");
+        return run.box(1).call(() -> oslo.equals(Calendar.of("Oslo")));
     }
 }

@@ -35,6 +35,11 @@ copy is replaced only by an instance that the hook gives twice. Where fields wer
 Refusing every transient field that a constructor sets would refuse most exceptions of libraries, and the `transient` socket that
 is meant to stay behind. So a stored argument passes, and so does a field that some method tests for null.
 
+At first only calls such as `put` and `add` on the field counted as filling it. Of 17 ways to set up a transient field, tried across a
+restart, seven then lost their contents silently: a store into its array or its field, a setter, a method that is given the field or the
+whole object, and a `forEach`. Those are refused too. This still reads code and does not run it; comparing a trial load with the original
+would be complete, but would start each pool and timer twice.
+
 Repeating a constructor's `timer.schedule(...)` at each load was rejected: after a move the old timer still calls the object,
 so it would tick twice as fast.
 

@@ -5,26 +5,37 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the constructors of a class and its superclasses do with a field, themselves or through the class's methods. */
 final class Constructors {
-    private static final Pattern FILLS = Pattern.compile("(add|put|offer|push|schedule|start).*");
+    private static final Pattern FILLS =
+            Pattern.compile("(add|put|offer|push|schedule|start|set|enable|disable|configure|register).*");
     private static final Pattern LOOKS_UP = Pattern.compile("(get|contains|compute).*");
 
+    private static final List<String> JDK_FILLS = List.of("fill", "setAll", "addAll");
+    private static final List<String> LOGS = List.of("trace", "debug", "info", "warn", "error");
     private static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
 
     private final Class<?> type;
@@ -47,7 +58,7 @@ final class Constructors {
 
     /** Whether a subclass's constructor assigns it, or a method that a constructor calls. */
     boolean assignElsewhere(Field field) {
-        return Stream.concat(all().filter(method -> !isBeside(method, field)), helpers().stream())
+        return Stream.concat(all().filter(method -> !isBeside(method, field)), runAtBirth())
                 .anyMatch(method -> assigns(method, field));
     }
 
@@ -95,8 +106,91 @@ final class Constructors {
 
     /** Whether they put something into its value or start it. A method that also looks things up in it fills a cache. */
     boolean fill(Field field) {
-        return Stream.concat(all(), helpers().stream().filter(method -> !calls(method, field, LOOKS_UP)))
-                .anyMatch(method -> calls(method, field, FILLS));
+        return Stream.concat(all(), runAtBirth().filter(method -> !calls(method, field, LOOKS_UP)))
+                .anyMatch(method -> calls(method, field, FILLS) || changes(ClassFiles.code(method), field));
+    }
+
+    /** Whether the code stores into the field's value, or hands a container to something that can only be filling it. */
+    private boolean changes(List<CodeElement> code, Field field) {
+        boolean isContainer = field.getType().isArray() || Refusals.isAny(field.getType(), Map.class, Collection.class);
+        for (int at = 0; at < code.size(); at++) {
+            Use use = reads(code.get(at), field) ? Use.maybeOf(code, at) : null;
+            boolean changed = use != null
+                    && switch (use.by()) {
+                        case ArrayStoreInstruction _ -> use.operand() == 0;
+                        case FieldInstruction access -> access.opcode() == Opcode.PUTFIELD && use.operand() == 0;
+                        case InvokeInstruction call ->
+                            isContainer
+                                    && (use.operand() > 0 || call.opcode() == Opcode.INVOKESTATIC)
+                                    && mayFillArgument(call);
+                        case InvokeDynamicInstruction _ ->
+                            loopBodies(code.subList(use.at(), use.at() + 2))
+                                    .anyMatch(body ->
+                                            FILLS.matcher(body.methodName()).matches());
+                        default -> false;
+                    };
+            if (changed) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Of the JDK's methods, most only read an argument, as {@code println} and a list's {@code addAll} do. */
+    private static boolean mayFillArgument(InvokeInstruction call) {
+        return call.owner().asInternalName().startsWith("java/")
+                ? call.opcode() == Opcode.INVOKESTATIC
+                        && JDK_FILLS.contains(call.name().stringValue())
+                : call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
+                        && !call.name().equalsString(ConstantDescs.INIT_NAME)
+                        && !LOGS.contains(call.name().stringValue());
+    }
+
+    /** The lambdas and method references that the code gives straight to a {@code forEach}, and so runs at once. */
+    private static Stream<DirectMethodHandleDesc> loopBodies(List<CodeElement> code) {
+        return IntStream.range(1, code.size())
+                .filter(at -> code.get(at) instanceof InvokeInstruction call
+                        && call.name().stringValue().startsWith("forEach"))
+                .mapToObj(at -> code.get(at - 1))
+                .flatMap(element -> element instanceof InvokeDynamicInstruction site
+                        ? site.bootstrapArgs().stream()
+                        : Stream.empty())
+                .filter(DirectMethodHandleDesc.class::isInstance)
+                .map(DirectMethodHandleDesc.class::cast);
+    }
+
+    /** The {@link #helpers}, the bodies of loops, and other classes' methods that are given the new object. */
+    private Stream<MethodModel> runAtBirth() {
+        List<MethodModel> helpers = helpers();
+        List<CodeElement> code = Stream.concat(all(), helpers.stream())
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList();
+        Stream<MethodModel> loops = loopBodies(code)
+                .filter(body -> isOwnType(body.owner()))
+                .flatMap(body -> named(methods, body.methodName(), body.lookupDescriptor()));
+        Stream<MethodModel> others = code.stream()
+                .flatMap(element -> element instanceof InvokeInstruction call ? givenItself(call) : Stream.empty());
+        return Stream.concat(helpers.stream(), Stream.concat(loops, others));
+    }
+
+    private Stream<MethodModel> givenItself(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        boolean given = !names.contains(owner)
+                && !call.name().equalsString(ConstantDescs.INIT_NAME)
+                && call.typeSymbol().parameterList().stream().anyMatch(this::isOwnType);
+        return Stream.ofNullable(given ? ClassFiles.maybeOf(owner, type.getClassLoader()) : null)
+                .flatMap(model -> named(
+                        model.methods(), call.name().stringValue(), call.type().stringValue()));
+    }
+
+    private boolean isOwnType(ClassDesc other) {
+        return names.stream().anyMatch(name -> other.descriptorString().equals("L" + name + ";"));
+    }
+
+    private static Stream<MethodModel> named(List<MethodModel> among, String name, String descriptor) {
+        return among.stream()
+                .filter(method -> method.methodName().equalsString(name)
+                        && method.methodType().equalsString(descriptor));
     }
 
     /** Whether some method tests the field for null, and so expects to find it unset. */
@@ -214,12 +308,22 @@ final class Constructors {
                 && access.name().equalsString(field.getName());
     }
 
+    /** Whether the value is an argument of a call that does not just give it back. */
+    private static boolean isOnlyPassed(@Nullable Use use) {
+        return use != null
+                && use.by() instanceof InvokeInstruction call
+                && (use.operand() > 0 || call.opcode() == Opcode.INVOKESTATIC)
+                && !NULL_CHECKS.contains(call.name().stringValue());
+    }
+
     /** Whether the method reads the field, and the next method of the field's type that it calls has such a name. */
     private boolean calls(MethodModel method, Field field, Pattern name) {
         String owner = ClassFiles.internalName(field.getType());
         boolean read = false;
-        for (CodeElement element : ClassFiles.code(method)) {
-            read |= reads(element, field);
+        List<CodeElement> code = ClassFiles.code(method);
+        for (int at = 0; at < code.size(); at++) {
+            CodeElement element = code.get(at);
+            read |= reads(element, field) && !isOnlyPassed(Use.maybeOf(code, at));
             if (read
                     && element instanceof InvokeInstruction call
                     && call.opcode() != Opcode.INVOKESTATIC

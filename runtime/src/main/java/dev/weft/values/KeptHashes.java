@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import dev.weft.Shared;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
@@ -60,7 +61,7 @@ final class KeptHashes implements Quirk {
         }
         boolean hasTable =
                 SerialHooks.writesItself(type) && Arrays.stream(references).anyMatch(KeptHashes::isArray);
-        if (hasTable && Refusals.isAny(type, Map.class, Collection.class)) {
+        if ((hasTable && Refusals.isAny(type, Map.class, Collection.class)) || hashesKeysItself(type)) {
             return new KeptHashes(
                     table -> table instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) table,
                     use.keepsIdentityHashes());
@@ -80,6 +81,17 @@ final class KeptHashes implements Quirk {
                                 .toList(),
                         false)
                 : null;
+    }
+
+    /** Whether it is a map that asks for a key's hash in a lookup, as one does that keeps a tree of hashes. */
+    private static boolean hashesKeysItself(Class<?> type) {
+        return Map.class.isAssignableFrom(type)
+                && ClassFiles.chain(type).stream()
+                        .flatMap(model -> model.methods().stream())
+                        .filter(method -> method.methodName().equalsString("get"))
+                        .flatMap(method -> ClassFiles.code(method).stream())
+                        .anyMatch(element -> element instanceof InvokeInstruction call
+                                && call.name().equalsString("hashCode"));
     }
 
     private static boolean isArray(Slot slot) {

@@ -87,7 +87,8 @@ final class Transients {
             Slot slot = lost.get(i).slot;
             boolean byFilling = lost.get(i).byFilling;
             if (slot.isReference() ? holdsSomething(slot.get(value), byFilling) : slot.bits(value) != 0) {
-                throw new Unfit("a constructor " + (byFilling ? "fills or starts" : "sets") + " the transient field "
+                throw new Unfit("a constructor " + (byFilling ? "configures, fills or starts" : "sets")
+                        + " the transient field "
                         + Refusals.name(slot.field) + " in a way that cannot be repeated when the object is loaded or"
                         + " copied. Do all of that in the field's initialiser, which may call a method that takes no"
                         + " monitor and assigns no saved field; or set the field when it is found null; or remove"

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.lang.annotation.ElementType;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +113,31 @@ class RefusalTest {
         }
     }
 
+    /** Has no array, like the persistent maps of PCollections. */
+    static final class ByHash extends AbstractMap<Object, Object> {
+        private final Map<Integer, Object> tree = new TreeMap<>();
+
+        ByHash(Object key) {
+            tree.put(key.hashCode(), key);
+        }
+
+        @Override
+        public Object get(Object key) {
+            return tree.get(key.hashCode());
+        }
+
+        @Override
+        public Set<Entry<Object, Object>> entrySet() {
+            return tree.values().stream().map(key -> Map.entry(key, key)).collect(Collectors.toSet());
+        }
+    }
+
+    @Test
+    void soIsATreeOfHashes() {
+        assertThat(codecs.copy(new ByHash("a")).get("a")).isEqualTo("a");
+        assertThatThrownBy(() -> codecs.copy(new ByHash(Thread.class))).hasMessageContaining("may hash differently");
+    }
+
     static final class Indexed {
         final transient Map<String, Integer> index = new HashMap<>();
 
@@ -148,9 +175,113 @@ class RefusalTest {
         }
     }
 
+    static final class StoresAnElement {
+        final transient int[] table = new int[2];
+
+        StoresAnElement(int size) {
+            table[size - 1] = Math.abs(size) * 2;
+        }
+    }
+
+    static final class Settings {
+        int limit;
+
+        void setLimit(int limit) {
+            this.limit = limit;
+        }
+    }
+
+    static final class AssignsBelow {
+        final transient Settings settings = new Settings();
+
+        AssignsBelow() {
+            settings.limit = 4;
+        }
+    }
+
+    static final class CallsASetter {
+        final transient Settings settings = new Settings();
+
+        CallsASetter() {
+            settings.setLimit(4);
+        }
+    }
+
+    static final class HandsItOver {
+        final transient List<String> stops = new ArrayList<>();
+
+        HandsItOver() {
+            load(stops);
+        }
+
+        private static void load(List<String> stops) {
+            stops.add("Hull");
+        }
+    }
+
+    static final class FillsInALambda {
+        final transient Map<String, Integer> index = new HashMap<>();
+
+        FillsInALambda(List<String> stops) {
+            stops.forEach(stop -> index.put(stop, 0));
+        }
+    }
+
+    static final class FillsByReference {
+        final transient Set<String> index = new HashSet<>();
+
+        FillsByReference(Stream<String> stops) {
+            stops.forEach(index::add);
+        }
+    }
+
+    static final class SetUpByAnother {
+        transient List<String> stops;
+
+        SetUpByAnother() {
+            setUp(this);
+        }
+    }
+
+    private static void setUp(SetUpByAnother made) {
+        made.stops = new ArrayList<>();
+    }
+
+    /** Its constructor only reads and wraps its transient fields. */
+    static final class OnlyLooks {
+        final transient List<String> cache = new ArrayList<>();
+        final transient List<String> view = Collections.unmodifiableList(cache);
+        final transient int[] scratch = new int[2];
+        final List<String> saved = new ArrayList<>();
+        final int[] sizes = new int[1];
+
+        OnlyLooks() {
+            saved.addAll(cache);
+            sizes[0] = scratch.length;
+        }
+    }
+
+    @Test
+    void aConstructorMayReadItsTransientFields() {
+        OnlyLooks value = new OnlyLooks();
+        value.cache.add("Hull");
+        assertThat(codecs.copy(value).view).isEmpty();
+    }
+
     @Test
     void aTransientFieldThatNoCopyWouldGetBackIsRefusedBeforeItIsSaved() {
-        for (Object value : List.of(new Indexed("Hull"), new Derived("Hull"), new SetUp(), new ReadsMore())) {
+        for (Object value : List.of(
+                new Indexed("Hull"),
+                new Derived("Hull"),
+                new SetUp(),
+                new ReadsMore(),
+                new StoresAnElement(2),
+                new AssignsBelow(),
+                new CallsASetter(),
+                new HandsItOver(),
+                new FillsInALambda(List.of("Hull")),
+                new FillsByReference(Stream.of("Hull")),
+                new SetUpByAnother())) {
             String name = value.getClass().getName();
             assertThatThrownBy(() -> codecs.saveHolding(value))
                     .isInstanceOf(RefusedError.class)

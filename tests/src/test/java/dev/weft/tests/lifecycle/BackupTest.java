@@ -3,6 +3,7 @@ package dev.weft.tests.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.backup.BackupFile;
+import dev.weft.claims.Claim;
 import dev.weft.local.Ports;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
@@ -45,8 +46,9 @@ class BackupTest {
             BackupFile.write(
                     renamed,
                     new BackupFile.Age(1, 1),
-                    sink -> sink.accept(new SavedState(Ref.of("com.acme.OldName", "north"), new byte[] {1})));
-            assertRefused(weft("restore", renamed, target), "objects of com.acme.OldName");
+                    sink -> Stream.of("com.acme.OldName", Claim.CLASS)
+                            .forEach(type -> sink.accept(new SavedState(Ref.of(type, "north"), new byte[] {1}))));
+            assertRefused(weft("restore", renamed, target), "objects of com.acme.OldName, and");
 
             assertThat(weft("restore", file, target).awaitSuccess()).contains("Restored 105 objects");
             Command.weft("run", "--dir", target, "--app", TestCluster.APP, Relay.Inspect.class.getName())

@@ -71,9 +71,8 @@ final class Errand {
         List<TaskGroup> groups = space.threads.groupsForTask(holdsParts);
         if (frame == null) {
             Run run = current();
-            return run == null && groups.isEmpty()
-                    ? null
-                    : new Errand(run == null ? null : run.errand.giver, groups, 0, null);
+            Identity giver = run == null ? null : run.errand.giver;
+            return giver == null && groups.isEmpty() ? null : new Errand(giver, groups, 0, null);
         }
         Identity giver = Bodies.identityIn(frame);
         long unclaimed = holdsParts && frame.hasBody() ? frame.held() : 0;
@@ -93,7 +92,7 @@ final class Errand {
                     : null;
         }
         Run run = current();
-        return run == null ? ofTask(space, false) : run.forked ? run.errand : null;
+        return run == null || run.errand == FOR_NOBODY ? ofTask(space, false) : run.forked ? run.errand : null;
     }
 
     /** The calling code may start a parallel stream. */

@@ -594,6 +594,11 @@ public final class Hooks {
         return Tasks.give(task, runner == null || runner.getClass().getClassLoader() == null);
     }
 
+    /** As {@link #task}, for the task of a new logical thread. */
+    public static @Nullable Object starting(@Nullable Object runner, @Nullable Object task) {
+        return Tasks.giveToNewThread(task);
+    }
+
     /** As {@link #task}, for a collection or an array of them. */
     public static @Nullable Object tasks(@Nullable Object runner, @Nullable Object tasks) {
         if (tasks instanceof Object[] array) {

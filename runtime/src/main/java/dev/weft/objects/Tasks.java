@@ -44,10 +44,7 @@ final class Tasks {
                 || task == null
                 || (task.getClass().getClassLoader() == null && !isFunction(task))
                 || task instanceof Wrapper
-                || task instanceof SharedObject
-                || (!any
-                        && space.threads.frame() == null
-                        && space.threads.groupsForTask(false).isEmpty())) {
+                || task instanceof SharedObject) {
             return task;
         }
         any = true;
@@ -66,6 +63,13 @@ final class Tasks {
         GIVEN.put(task, errand);
         GIVEN_CLASSES.add(task.getClass());
         return task;
+    }
+
+    /** As {@link #give}, for a task that gets a new thread. No holder's worker can run it, so it need not disown one. */
+    static @Nullable Object giveToNewThread(@Nullable Object task) {
+        ObjectSpace space = ObjectSpace.installed();
+        boolean forNobody = space == null || (space.threads.frame() == null && Errand.ofTask(space, false) == null);
+        return forNobody && (task == null || !awaits(task)) ? task : give(task, true);
     }
 
     /** A lambda, also one that the JDK has composed, or a proxy. It has no woven method that could check in. */

@@ -111,7 +111,7 @@ final class TaskSites {
     private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {
         if (TASKS.contains(parameter)
                 || (CALLBACKS.contains(parameter) && keepsCallbacks(call.owner().asInternalName()))) {
-            return "task";
+            return call.owner().name().equalsString("dev/weft/Weft") ? "starting" : "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();
         return many && call.name().stringValue().startsWith("invoke") ? "tasks" : null;

@@ -44,6 +44,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -631,6 +632,9 @@ class BesideAHolderTest {
 
     @Test
     void soAreThoseOfABlockInAnotherProcess() throws Exception {
+        Scene shared = new Scene();
+        FutureTask<?> madeBeforeAnyHold = new FutureTask<>(shared.planner::advance, null);
+
         Scene undone = new Scene();
         assertThatThrownBy(() -> {
                     synchronized (undone.planner) {
@@ -645,16 +649,17 @@ class BesideAHolderTest {
         undone.isLeft("0 {}");
 
         // A worker that the holder started runs another thread's task, which is no part of the hold.
-        Scene shared = new Scene();
         BlockingQueue<Runnable> work = new LinkedBlockingQueue<>();
         Future<?> stranger = Gates.POOL.submit(() -> {
             Gates.stopAt(shared.key);
+            work.add(madeBeforeAnyHold);
             return CompletableFuture.runAsync(() -> shared.planner.hit(), work::add)
                     .get();
         });
         assertThatThrownBy(() -> {
                     synchronized (shared.planner) {
                         var _ = Gates.POOL.submit(() -> {
+                            work.take().run();
                             work.take().run();
                             return null;
                         });
@@ -664,7 +669,18 @@ class BesideAHolderTest {
                     }
                 })
                 .hasMessageContaining("Planner.spoiler");
-        shared.isLeft("0 {hits=1}");
+        shared.isLeft("0 {hits=1, progress=1}");
+
+        // The holder is itself a task, which works for nobody.
+        Scene pooled = new Scene();
+        Future<?> holder = Gates.POOL.submit(() -> {
+            synchronized (pooled.planner) {
+                IntStream.range(0, 50).parallel().forEach(_ -> pooled.planner.advance());
+                pooled.planner.spoil();
+            }
+        });
+        assertThatThrownBy(holder::get).hasMessageContaining("Planner.spoiler");
+        pooled.isLeft("0 {}");
 
         Scene released = new Scene();
         synchronized (released.planner) {

@@ -141,7 +141,8 @@ class BusyTakersTest {
                 }
             } catch (ExecutionException e) {
                 assertThat(e.getCause()).isInstanceOfAny(RefusedError.class, ThreadFailedError.class);
-                if (!adds) { // another call may have saved a failed holder's taking
+                // Another call may have saved a failed holder's taking. The last way never takes.
+                if (!adds && number % WAYS != WAYS - 1) {
                     perhapsTaken.add(number);
                 }
             }

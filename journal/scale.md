@@ -165,3 +165,25 @@ So it was garbage, for the reason in `heap.md`. A fixed limit was not chosen, si
 
 Sending a link's acknowledgement before TCP sends its own;
 closing idle connections.
+
+## The fourth round
+
+The release e66fb7b, on 100 machines: offered 7,700 plans a second, 400 nodes did 6,990, with a p50 of 1.5 s, 21.8 ms of the machines' CPU and 83
+packets for a plan, and 790 late interrupts. At 4,000 a power cut and a pause failed 53,201 plans, delayed errors by up to 31 s, and evicted two healthy
+nodes. With one node for each machine the same machines carried the whole peak, so the trouble was what a node costs as the cluster grows.
+The floor, which sends only the messages, took 12.4 ms and 46 packets.
+
+Links, interrupts, fencing, flushes and admission were redesigned at once, so these runs cannot say what each gained. Their own entries have
+the figures from one machine. `docs/scale.md` has the result.
+
+- **The first run was worse than the release:** 3,288 plans a second. Two timers fed the overload that set them off. One asked primaries about
+  late saves ([overlapped saves](overlapped-saves.md#among-hundreds-of-nodes)). The other searched for the head of a late interrupt, and at
+  7,700 offered sent 30 messages for each cancel. Neither had shown on one machine, where a hop takes microseconds. Counting the messages by type found both.
+- **The new rule for writes without the monitor walked all of an object's frames at each release.** A hot facility has over 2,000 parked ones, so
+  its node spent 45% of its time there and fell to 100 plans a second. The mean CPU of the machines did not show it; the profile of the busiest process did.
+- **Both compilers** were tried for four nodes on two cores, in one run that had that fault too. It showed no gain, so the quick compiler stays.
+- **Four of six faults came 10 to 40 s after the times that `bench` had been told**, since cutting a machine off took that long. `bench` therefore
+  counted 2,667 errors as late, up to 30.6 s. The controllers' log shows each eviction, but not when the fault began, so those errors are untimed.
+  The run at 4,000 used signals, sent by each machine's own clock.
+
+Not tried: datagrams, which save the floor a sixth of its CPU; sharing connections or leases between a machine's nodes; and a second set of machines for the final code.

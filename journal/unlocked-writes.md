@@ -71,6 +71,9 @@ Patching a number into the saved bytes would make the counter's save cheap, and 
 - *That walking an object's frames is rare.* A method that takes the monitor in a block is a call without it before and after. Each hold then
   walked a hot object's 2,300 parked frames, which took 45% of its node on 100 machines. The cell now lists its few unsettled frames, and a watch begins at the first mark.
 - *That an iterator changes the collection that was saved.* A `HashSet`'s changes the map inside it, which no saved state names.
+- *That tasks need no mark until a holder has started one.* A worker that a later holder started ran an earlier task as its own, and an acknowledged
+  write was undone. Every task that another thread may pick up is now marked; the cost was not measured. Reading that mark as "in a task, but not forked" then took
+  a holder's parallel streams out of its hold, if the holder was itself a task.
 - *That an undone task may be refused every store.* Its handler could then not even complete a future. Only changes to parts are refused.
 - *That a snapshot may use locks.* A stopped thread held a `Properties`' monitor, whose `forEach` the codec called. The same goes for the runtime's own monitors, which are spin locks now.
 - *That the stack probe was cheap.* It ran at each call after a thread's 256th without parking, and was 59% of a loop of calls within one node. Such a thread now yields instead.

@@ -111,6 +111,10 @@ final class Errand {
         return any ? CURRENT.get() : null;
     }
 
+    boolean isUndone() {
+        return groups.stream().anyMatch(TaskGroup::isUndone);
+    }
+
     static boolean isRunning(Object task) {
         Run run = current();
         return run != null && run.task == task;

@@ -1,5 +1,7 @@
 package dev.weft.objects;
 
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
 import dev.weft.values.Fields;
@@ -11,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TimerTask;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -127,7 +130,21 @@ final class Tasks {
 
     static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
         Errand errand = GIVEN.get(task);
-        return errand == null ? method.invoke(task) : errand.run(task, () -> method.invoke(task));
+        if (errand == null) {
+            return method.invoke(task);
+        }
+        try {
+            return errand.run(task, () -> method.invoke(task));
+        } catch (RefusedError | ThreadFailedError e) {
+            // A timer reports no outcome, and an error would end it for everyone. So only this task stops.
+            if (task instanceof TimerTask timed
+                    && errand.isUndone()
+                    && Thread.currentThread().getClass().getName().equals("java.util.TimerThread")) {
+                timed.cancel();
+                return null;
+            }
+            throw e;
+        }
     }
 
     /** What a JDK executor has in its queue for the task, or else the task. */

@@ -43,6 +43,11 @@ public final class TaskGroup {
         return state == State.OPEN && !hasDeadHolder();
     }
 
+    public boolean isUndone() {
+        State now = state;
+        return now == State.UNDONE || (now == State.OPEN && hasDeadHolder());
+    }
+
     private boolean hasDeadHolder() {
         return remote != null && remote.holder().death != null;
     }
@@ -115,7 +120,7 @@ public final class TaskGroup {
     static void refuseIfUndone(Ref ref) {
         if (any) {
             for (TaskGroup group : CURRENT.get()) {
-                if (group.state != State.RELEASED && !group.isOpen() && group.ref.equals(ref)) {
+                if (group.isUndone() && group.ref.equals(ref)) {
                     throw group.refusal();
                 }
             }

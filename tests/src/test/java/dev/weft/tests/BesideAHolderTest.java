@@ -31,6 +31,8 @@ import java.util.PriorityQueue;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.Vector;
@@ -682,6 +684,26 @@ class BesideAHolderTest {
         assertThatThrownBy(holder::get).hasMessageContaining("Planner.spoiler");
         pooled.isLeft("0 {}");
 
+        // An undone task does not take its timer with it.
+        Scene timed = new Scene();
+        Timer timer = new Timer(true);
+        assertThatThrownBy(() -> {
+                    synchronized (timed.planner) {
+                        runOn(timer, () -> {
+                            Gates.stopAt(timed.key);
+                            timed.planner.advance();
+                        });
+                        timed.planner.spoil();
+                    }
+                })
+                .hasMessageContaining("Planner.spoiler");
+        FutureTask<?> next = new FutureTask<>(timed.planner::hit, null);
+        Gates.named(timed.key + " reached").await();
+        runOn(timer, next);
+        Gates.outcome(timed.key + " open").complete("");
+        next.get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
+        timed.isLeft("0 {hits=1}");
+
         Scene released = new Scene();
         synchronized (released.planner) {
             startTasks(released);
@@ -690,6 +712,17 @@ class BesideAHolderTest {
         assertThat(Gates.outcome(released.key).get()).isEqualTo("done");
         released.isLeft("0 {done=[thread, late], progress=50}");
         allThatWasSeenIsSaved();
+    }
+
+    private static void runOn(Timer timer, Runnable work) {
+        timer.schedule(
+                new TimerTask() {
+                    @Override
+                    public void run() {
+                        work.run();
+                    }
+                },
+                0);
     }
 
     private static void startTasks(Scene scene) throws Exception {

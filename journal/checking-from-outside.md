@@ -37,3 +37,20 @@ Two changes made after failed runs went too far, and a review took them back:
   held up for seconds would have passed. The head now says whether it arrived with its status set. If not, it is timed.
 - A probe that succeeded got 5 s more with each new fault, even one of another client. But a caller that has heard nothing
   after 5 s is owed an error, whatever comes later. Every probe is timed from its start again.
+
+## After the rule, the trackers and the new barrier
+
+A new model-written check, from the promises and the user pages alone, ran beside the rewrite and reported as it went. Under faults it
+found only late interrupts on cold clusters. Its small programs found more, all in one place, which is how Weft tells whose task a piece of work is:
+
+| found | outcome |
+| --- | --- |
+| a write through a `MemorySegment` beside a holder passed for a read, and was lost | fixed |
+| another thread's task on a worker that a holder had started was undone with the hold | fixed for futures and the JDK's executors; not for a bare lambda in a plain queue |
+| tasks that the JDK had wrapped survived an undoing | fixed, and that fix made a client's parallel stream survive one, until the check found that too |
+| `Gatherers.mapConcurrent`, and a stage that another thread completes, survive an undoing | not fixed |
+
+So tasks are still recognised hand-over by hand-over, and are not safe by construction as the rest of the rule is. We suspect, and did not test, that a JDK object
+which keeps a state array and fills it later, such as a `DatagramPacket`, passes for a read as the memory segment did.
+
+The check's judge changed twice. It had timed two calls as one, and it now gives a call that succeeds 20 s, since P6 bounds only errors.

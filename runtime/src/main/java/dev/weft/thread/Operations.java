@@ -161,7 +161,8 @@ final class Operations {
                     site.rollbacks.stain(strand, cell, frame.touched());
                 }
             }
-            if (strand.death == null && !Causality.isApart(frame)) {
+            // Others may read what a dead thread has written until it is undone.
+            if (strand.death == null ? !Causality.isApart(frame) : frame.touched() != 0) {
                 Causality.part(strand, cell);
             }
             cell.pop(frame);

@@ -10,6 +10,8 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Call;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Return;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +54,34 @@ class InheritedWritesTest {
         }
     }
 
+    @Test
+    void aVisitorThatWritesAndDiesLeavesItsDependencies() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            CompletableFuture<Cell> visited = new CompletableFuture<>();
+            node.method = frame -> {
+                frame.written |= 1;
+                node.kill(VISITOR);
+                visited.complete(frame.cell);
+                return 0;
+            };
+            node.hear(visit());
+            Cell cell = visited.join();
+            for (AtomicBoolean left = new AtomicBoolean(); !left.get(); node.awaitTicks(1)) {
+                node.underLock(_ -> left.set(cell.frames == null));
+            }
+            node.underLock(_ ->
+                    assertThat(cell.seen.any((_, stamp) -> stamp == UNSAVED)).isTrue());
+        }
+    }
+
+    private static Call visit() {
+        Baggage baggage = new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.of(0, UNSAVED), Baggage.NONE);
+        Footprint holding = new Footprint(1);
+        holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
+        return new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY);
+    }
+
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
         node.method = frame -> {
             node.underLock(site -> site.cells.use(frame.cell)); // an idle object forgets its visitors
@@ -59,10 +89,7 @@ class InheritedWritesTest {
         };
         ended(node.call());
         node.method = visit;
-        Baggage baggage = new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.of(0, UNSAVED), Baggage.NONE);
-        Footprint holding = new Footprint(1);
-        holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
-        node.hear(new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        node.hear(visit());
         Deps carriedOn = ((Return) node.next(Return.class)).baggage().deps();
         assertThat(carriedOn.any((_, stamp) -> stamp == UNSAVED)).isTrue();
 

@@ -120,3 +120,26 @@ Three runs each on 12 cores, in turn with Hazelcast: `plan` held 30,000, 35,000 
 
 `peak` through a kill was held on 16 cores in two runs of three, and not on 12. On 4 cores it reached 3,600 plans/s, at 1.1 ms of
 CPU each. `plan` held 20,000 to 24,000. A change to a 10 MB map took 244 ms.
+
+## 867ee95 against e66fb7b
+
+`peak` through a kill ran on 6, 8 and 10 cores side by side, three times for each commit in turn. That was a mistake: the guest's CPUs
+waited 76 to 1,060 s a run for the host's, neither commit held anything, and the fewest cores that hold stayed unknown. A limit of
+190 s cut off three results. These are the ranges of the rest; [Performance](../docs/performance.md) has the newer commit's runs.
+
+| Cores | Commit | p99, ms | Cancel p99, ms | Slowest error, s | CPU-s per 1,000 | Most resident, GB | Late interrupts, late errors |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | e66fb7b | 2,077 to 5,288 | 52 to 63 | 1.1 to 2.8 | 0.94 to 1.02 | 23.8 to 24.1 | 0 to 2, 0 |
+| 10 | 867ee95 | 201 to 2,236 | 81 to 115 | 1.8 to 2.0 | 0.97 to 1.06 | 14.4 to 14.8 | 0 to 10, 0 |
+| 8 | e66fb7b | 4,989 to 7,541 | 67 to 71 | 3.3 to 6.1 | 0.88 to 0.93 | 23.3 to 23.8 | 0 to 2, 0 to 7 |
+| 8 | 867ee95 | 669 to 2,251 | 101 to 109 | 1.3 to 2.2 | 0.92 | 14.5 to 15.1 | 2 to 3, 0 |
+| 6 | e66fb7b | 14,623 to 16,007 | 78 to 87 | 4.1 to 5.5 | 0.85 to 0.88 | 21.5 to 23.8 | 4 to 15, 0 to 7 |
+| 6 | 867ee95 | 7,545 to 7,557 | 131 to 140 | 2.7 to 4.1 | 0.77 | 14.7 to 15.5 | 6 to 26, 0 |
+
+Memory fell by over a third and the p99 by half or more, but **the cancel p99 rose by half or more**, also in the quietest run. The
+cause is not known.
+
+`plan`, `hot` and single operations were measured at c178c3f alone. Against the figures published with e66fb7b, which came from another
+day with nothing beside them, a `put` in a 10 MB map went from 71 to 2.4 ms and a remote call from 262 to 209 µs. `plan` held 24,000
+where it had held 24,000 to 28,000, and `hot` 7,500 to 9,000 where it had held 9,000 to 10,500; the peer did worse too. **Woven Dijkstra
+went from 0.92 of unwoven to 1.59**, and a thread's start and join from 1.9 to 3.8 µs. Both still need a run in turn with e66fb7b.

@@ -108,11 +108,11 @@ final class SaveNotices {
         owed.subList(kept, owed.size()).clear();
     }
 
-    /** A late notice goes with what is known. Its receiver asks about the rest if it needs to. */
     boolean isIdle() {
         return owed.isEmpty();
     }
 
+    /** A late notice goes with what is known. Its receiver asks about the rest if it needs to. */
     void tick() {
         long now = loop.nanoTime();
         int late = 0;

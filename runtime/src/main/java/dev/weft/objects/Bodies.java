@@ -111,6 +111,7 @@ final class Bodies implements Application {
             if (operation == null) {
                 return Messages.noSuchOperation();
             }
+            frame.method = operation.method;
             Object result = operation.run(frame, messages.arguments(in));
             return reply(frame, result, operation);
         } catch (Throwable thrown) {

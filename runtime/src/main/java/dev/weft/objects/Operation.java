@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.thread.Frame;
 import java.lang.invoke.MethodHandle;
@@ -21,6 +22,9 @@ public final class Operation {
     /** Names it in errors. */
     final String name;
 
+    /** Names it in measurements and traces, by the shared class, which need not be the one that declares it. */
+    final MethodName method;
+
     final String argumentsName;
     final String resultName;
 
@@ -33,19 +37,20 @@ public final class Operation {
     private final long looksAt;
     private @Nullable MethodHandle handle;
 
-    Operation(java.lang.reflect.Member member, boolean writes, String wireName) {
+    Operation(Class<?> shared, java.lang.reflect.Member member, boolean writes, String wireName) {
         byte[] bytes = wireName.getBytes(StandardCharsets.UTF_8);
         this.id = Ref.hash(bytes, 0, bytes.length);
         this.member = member;
         this.writes = writes;
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
+        this.method = new MethodName(shared.getName(), member.getName());
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);
         this.mask = writes ? bit : 0;
         this.looksAt = writes ? 0 : bit;
         this.reaches = mayHoldParts() ? mask : 0;
-        this.isSynchronized = member instanceof Method method && method.isAnnotationPresent(WasSynchronized.class);
+        this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
     }
 
     /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
@@ -100,8 +105,8 @@ public final class Operation {
     private MethodHandle link() throws IllegalAccessException {
         Class<?> owner = member.getDeclaringClass();
         MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(owner, MethodHandles.lookup());
-        MethodHandle direct = member instanceof Method method
-                ? lookup.unreflectSpecial(method, owner).asFixedArity()
+        MethodHandle direct = member instanceof Method declared
+                ? lookup.unreflectSpecial(declared, owner).asFixedArity()
                 : writes ? lookup.unreflectSetter((Field) member) : lookup.unreflectGetter((Field) member);
         return direct.asSpreader(Object[].class, direct.type().parameterCount() - 1)
                 .asType(SHAPE);

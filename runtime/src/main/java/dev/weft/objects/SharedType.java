@@ -153,9 +153,10 @@ public final class SharedType {
 
     /** Only an overridden or hidden member has its class in its ID, so members may move between superclasses. */
     private void add(String key, java.lang.reflect.Member member, boolean writes, String signature) {
-        Operation operation = new Operation(member, writes, signature);
+        Operation operation = new Operation(type, member, writes, signature);
         if (byId.containsKey(operation.id)) {
-            operation = new Operation(member, writes, member.getDeclaringClass().getName() + "." + signature);
+            operation = new Operation(
+                    type, member, writes, member.getDeclaringClass().getName() + "." + signature);
         }
         byId.put(operation.id, operation);
         byKey.put(key.intern(), operation);

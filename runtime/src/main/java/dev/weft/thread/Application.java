@@ -24,6 +24,10 @@ public interface Application {
      */
     Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
+    default ThreadContext context() {
+        return ThreadContext.NONE;
+    }
+
     /** Whether a shared class stores its objects under this name. */
     default boolean hasClass(String storedName) {
         return true;

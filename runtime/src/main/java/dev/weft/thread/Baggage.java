@@ -17,6 +17,7 @@ import dev.weft.wire.Writable;
  * @param awayMillis see {@link HeadReports.Trail#awayMillis}
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls
+ * @param context see {@link ThreadContext}
  */
 record Baggage(
         boolean interrupted,
@@ -28,7 +29,8 @@ record Baggage(
         int reports,
         int awayMillis,
         Deps deps,
-        long[] anchors)
+        long[] anchors,
+        byte[] context)
         implements Writable {
     static final long[] NONE = {};
 
@@ -39,21 +41,29 @@ record Baggage(
                 (flags & 4) != 0,
                 (flags & 2) != 0,
                 in.count(),
-                flags >>> 3,
+                flags >>> 4,
                 readNumbers(in),
                 in.count(),
                 in.count(),
                 Deps.read(in),
-                readNumbers(in));
+                readNumbers(in),
+                (flags & 8) != 0 ? in.bytes() : Reply.EMPTY);
     }
 
     @Override
     public void write(Out out) {
-        out.varint((interrupted ? 1 : 0) | (loading ? 2 : 0) | (permit ? 4 : 0) | (contended << 3));
+        out.varint((interrupted ? 1 : 0)
+                | (loading ? 2 : 0)
+                | (permit ? 4 : 0)
+                | (context.length > 0 ? 8 : 0)
+                | (contended << 4));
         out.varint(progressMillis);
         writeNumbers(out, raised);
         deps.write(out.varint(reports).varint(awayMillis));
         writeNumbers(out, anchors);
+        if (context.length > 0) {
+            out.bytes(context);
+        }
     }
 
     static long[] readNumbers(In in) {

@@ -43,6 +43,7 @@ final class Calls {
             }
         } finally {
             route.end();
+            site.meters.returned(strand.frame, op, route.sinceNanos);
         }
     }
 
@@ -61,6 +62,7 @@ final class Calls {
     }
 
     private Reply callOut(Strand strand, Route route, byte[] payload) {
+        strand.context = site.app.context().capture();
         site.causality.beforeCall(strand, route.owner);
         Strand.Outcall call = depart(strand, route, site.pieces.sendAhead(strand, route.owner, route.op, payload));
         if (call == null) {
@@ -75,6 +77,7 @@ final class Calls {
         } finally {
             endCall(strand, route, call);
         }
+        site.app.context().update(strand.context);
         return site.pieces.whole(strand, route.op, Objects.requireNonNull(call.reply));
     }
 
@@ -196,6 +199,7 @@ final class Calls {
         long caller = strand.caller;
         int depth = strand.depth;
         strand.depth = call.depth();
+        ThreadContext.Attached context = site.app.context().attach(strand.context);
         Reply reply;
         try {
             byte[] payload = site.pieces.whole(strand, call.op(), call.payload());
@@ -207,6 +211,7 @@ final class Calls {
             reply = refusal(strand, e);
         } finally {
             strand.depth = depth;
+            strand.context = context == null ? Reply.EMPTY : context.detach();
         }
         return answer(strand, caller, site.pieces.sendAhead(strand, caller, call.op(), reply));
     }

@@ -1,6 +1,8 @@
 package dev.weft.thread;
 
+import dev.weft.RefusedError;
 import dev.weft.loop.Loop;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Ties each Java thread to its strand, and stops it when it is dead, too deep or has had its turn. */
@@ -12,6 +14,8 @@ final class CurrentStrand {
 
     /** A yield ends a whole time slice, which counts as this many steps. */
     private static final int STEPS_PER_SLICE = 128;
+
+    private static final ScopedValue<Boolean> ASIDE = ScopedValue.newInstance();
 
     private final Loop loop;
     private final CurrentSite current;
@@ -43,12 +47,26 @@ final class CurrentStrand {
         return thread;
     }
 
+    /** See {@link Threads#aside}. */
+    <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        Strand strand = strands.get();
+        strands.set(null);
+        try {
+            return ScopedValue.where(ASIDE, true).call(observer::get);
+        } finally {
+            strands.set(strand);
+        }
+    }
+
     /** The calling thread's strand. An ordinary thread that has left its failure behind gets a new one. */
     Strand require() {
         Strand strand = strands.get();
         if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
             step(strand);
             return strand;
+        }
+        if (ASIDE.isBound()) {
+            throw new RefusedError("Code that carries a thread's context or records its spans cannot use Weft.");
         }
         long askedNanos = loop.nanoTime();
         Strand attached = current.await(site -> site.origin.attach());

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.IdentityHashMap;
@@ -85,6 +86,18 @@ public final class Frame {
 
     /** The permits that it has borrowed. Only the application's side looks into it. */
     public @Nullable IdentityHashMap<Semaphore, Integer> permits;
+
+    /** What it runs, if it is a call. {@link Meters} counts its times under that name. */
+    public @Nullable MethodName method;
+
+    /** The time that it has spent in operations on other objects, but for their monitors. */
+    long onwardNanos;
+
+    /** The time that it has spent in {@code wait}. */
+    long waitNanos;
+
+    /** The time that it has spent queueing for monitors. */
+    long lockNanos;
 
     private int tasks;
     private final Ref ref;

@@ -25,7 +25,9 @@ final class Holds {
             }
         }
         if (strand.innermost(ref) != null) {
-            strand.site.saves.unlocked.enterOwn(Objects.requireNonNull(strand.frame));
+            Frame frame = Objects.requireNonNull(strand.frame);
+            strand.site.saves.unlocked.enterOwn(frame);
+            Meters.entered(frame);
             return;
         }
         try {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what a member does. A call costs two counters; only one in about {@value #SAMPLE} reads the clock. */
 final class Meters {
@@ -37,8 +38,28 @@ final class Meters {
         contended = new Tally(site.loop.nanoTime());
     }
 
-    void served(Route route) {
-        if (route.op != Op.INVOKE && route.op != Op.INVOKE_IN_HOLD) {
+    /** The frame has begun, or has taken its own object's monitor. For its own thread, without the lock. */
+    static void entered(Frame frame) {
+        frame.lockNanos += frame.strand.queuedNanos;
+        frame.strand.queuedNanos = 0;
+    }
+
+    /** An operation that the frame asked for at that time is over. For its own thread, without the lock. */
+    void returned(@Nullable Frame frame, Op op, long sinceNanos) {
+        if (frame != null) {
+            long nanos = site.loop.nanoTime() - sinceNanos;
+            switch (op) {
+                case ENTER -> frame.lockNanos += nanos;
+                case WAIT -> frame.waitNanos += nanos;
+                default -> frame.onwardNanos += nanos;
+            }
+        }
+    }
+
+    /** An operation that arrived at that time has ended here, and has released. It has a frame if it was a call. */
+    void served(Strand strand, @Nullable Frame frame, long sinceNanos) {
+        strand.queuedNanos = 0;
+        if (frame == null) {
             return;
         }
         calls++;
@@ -46,8 +67,8 @@ final class Meters {
             // Uneven gaps, so that a program's own rhythm does not decide which objects are seen.
             untilSample = 1 + Math.floorMod(HashCommon.murmurHash3(calls), 2 * SAMPLE - 1);
             long now = site.loop.nanoTime();
-            callTimes.add(now - route.sinceNanos);
-            called.add(route.ref, now);
+            callTimes.add(now - sinceNanos);
+            called.add(frame.ref(), now);
         }
     }
 
@@ -66,6 +87,7 @@ final class Meters {
     void dequeued(Strand strand) {
         long nanos = site.loop.nanoTime() - strand.awaitingSinceNanos;
         queueTimes.add(nanos);
+        strand.queuedNanos = nanos;
         site.queueReports.waited(strand.id, nanos);
     }
 

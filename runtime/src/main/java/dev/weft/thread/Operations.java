@@ -22,8 +22,8 @@ final class Operations {
         }
         try {
             return switch (op) {
-                case INVOKE -> Reply.done(invoke(strand, cell, payload));
-                case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, RemoteHold.Request.read(payload)));
+                case INVOKE -> Reply.done(invoke(strand, cell, route, payload));
+                case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, route, RemoteHold.Request.read(payload)));
                 case ENTER -> {
                     pass(new Entry(strand, cell, true, false));
                     yield Reply.DONE;
@@ -52,18 +52,20 @@ final class Operations {
             site.loans.awaitStamp(strand, cell);
         } finally {
             try (var _ = site.loop.lock()) {
-                site.meters.served(route);
+                site.meters.served(strand, route.frame, route.sinceNanos);
                 site.cells.leave(cell);
             }
         }
     }
 
-    private byte[] invoke(Strand strand, Cell cell, byte[] request) {
+    private byte[] invoke(Strand strand, Cell cell, Route route, byte[] request) {
         try {
             Entry entry =
                     new Entry(strand, cell, site.app.isSynchronized(cell.ref, request) && cell.holder != strand, true);
             try {
                 Frame frame = begin(entry);
+                route.frame = frame;
+                Meters.entered(frame);
                 byte[] reply;
                 try {
                     reply = site.app.invoke(frame, request);
@@ -85,7 +87,7 @@ final class Operations {
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */
-    private byte[] invokeInHold(Strand strand, Cell cell, RemoteHold.Request request) {
+    private byte[] invokeInHold(Strand strand, Cell cell, Route route, RemoteHold.Request request) {
         List<TaskGroup> groups;
         try (var _ = site.loop.lock()) {
             groups = request.groups(cell, site.strands.get(request.holder()));
@@ -95,7 +97,7 @@ final class Operations {
         }
         List<TaskGroup> before = TaskGroup.join(groups);
         try {
-            return invoke(strand, cell, request.call());
+            return invoke(strand, cell, route, request.call());
         } finally {
             TaskGroup.join(before);
         }

@@ -21,6 +21,10 @@ final class Route {
     @Nullable
     Cell cell;
 
+    /** The frame that the operation has run in here, if it is a call. */
+    @Nullable
+    Frame frame;
+
     /** The operation on this member that this one is part of. */
     final @Nullable Route outer;
 

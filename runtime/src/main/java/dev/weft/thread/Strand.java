@@ -123,6 +123,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
 
     long awaitingSinceNanos;
 
+    /** How long it stood in its latest monitor's queue, until {@link Meters} has counted that for a frame. */
+    long queuedNanos;
+
     /** Whether its latest {@code wait} had a time limit. */
     boolean waitsWithLimit;
 
@@ -155,6 +158,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
 
     long[] raised = Baggage.NONE;
     long[] anchors = Baggage.NONE;
+
+    /** The {@link ThreadContext} that the head has brought, or is about to take away. */
+    byte[] context = Reply.EMPTY;
 
     /** How many of its monitors, anywhere, others queued for when it got them. It only steers the scheduler. */
     int contended;
@@ -442,7 +448,8 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
                 trail.count,
                 trail.awayMillis,
                 deps,
-                anchors);
+                anchors,
+                context);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
@@ -452,7 +459,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         contended = baggage.contended();
         deps = baggage.deps();
         anchors = baggage.anchors();
-
+        context = baggage.context();
         loading = baggage.loading();
         site.heartbeats.arrived(this, baggage.progressMillis());
         if (baggage.permit()) {

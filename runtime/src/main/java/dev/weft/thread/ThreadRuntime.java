@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The thread runtime of one process, across its incarnations. */
@@ -369,6 +370,11 @@ public final class ThreadRuntime implements Threads {
             strand.await(() -> true);
         }
         frame.exposed = true;
+    }
+
+    @Override
+    public <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        return strands.aside(observer);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,14 @@ public interface Threads {
      * every release that this thread has seen is saved. Cheap after the first time in an object.
      */
     void expose();
+
+    /**
+     * Runs application code that only observes the thread, such as a tracer's. To woven code the Java thread is no
+     * logical thread meanwhile, so that code saves nothing, waits for no save, and is not stopped if the thread dies.
+     */
+    default <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        return observer.get();
+    }
 
     boolean exists(Ref ref);
 

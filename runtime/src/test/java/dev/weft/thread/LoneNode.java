@@ -286,7 +286,8 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage = new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE);
+        Baggage baggage =
+                new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE, Reply.EMPTY);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 

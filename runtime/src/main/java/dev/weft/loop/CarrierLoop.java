@@ -109,6 +109,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public long heldNanos() {
+        return lock.heldNanos();
+    }
+
+    @Override
     public void execute(Runnable task) {
         posted.add(task);
         wake();
@@ -141,7 +146,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     @Override
     public void expectUrgent() {
-        long now = nanoTime();
+        long now = heldNanos();
         alertUntil = now + ALERT_NANOS;
         scheduler.cutBatch(now);
     }

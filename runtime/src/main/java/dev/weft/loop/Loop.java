@@ -14,6 +14,14 @@ public interface Loop {
     /** The monotonic clock. Any thread may read it. */
     long nanoTime();
 
+    /**
+     * The clock as it was first read during this hold of the lock, which the caller has. Reading it costs as much as a small
+     * step, so one reading serves all that a step or a batch of messages does.
+     */
+    default long heldNanos() {
+        return nanoTime();
+    }
+
     /** Runs the task soon, under the lock. Any thread may call this, without the lock. */
     void execute(Runnable task);
 

@@ -19,6 +19,9 @@ final class LoopLock implements Loop.Held {
 
     private final ReentrantLock lock = new ReentrantLock();
 
+    /** The holder's reading of the clock, or 0 if it has made none. */
+    private long heldNanos;
+
     Loop.Held acquire() {
         VirtualThreads.pin();
         if (!lock.tryLock()) {
@@ -47,8 +50,16 @@ final class LoopLock implements Loop.Held {
         }
     }
 
+    long heldNanos() {
+        if (heldNanos == 0) {
+            heldNanos = System.nanoTime();
+        }
+        return heldNanos;
+    }
+
     @Override
     public void close() {
+        heldNanos = 0;
         lock.unlock();
         VirtualThreads.unpin();
     }

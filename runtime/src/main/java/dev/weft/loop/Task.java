@@ -2,9 +2,6 @@ package dev.weft.loop;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Objects;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A virtual thread as the scheduler sees it.
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Only the carrier requeues a thread that is still mounted, and a queued one is not queued again, so the calls to
  * its gate never overlap. The JDK does submit a queued thread again, after anyone has taken its stack trace.
  */
-final class Task implements Executor {
+final class Task extends VirtualThreads.Scheduled {
     private static final int OFF = 0;
     private static final int MOUNTED = 1;
     private static final int AGAIN = 2;
@@ -38,9 +35,6 @@ final class Task implements Executor {
         }
     }
 
-    final Thread thread;
-    final Loop.Gate gate;
-
     /** While above 0, pre-emption leaves it in the ready queue. Each stretch takes one off. */
     volatile int hurriedStretches;
 
@@ -52,20 +46,14 @@ final class Task implements Executor {
 
     private final Scheduler scheduler;
     private volatile int state;
-    private @Nullable Runnable continuation;
 
     Task(Scheduler scheduler, Runnable body, Loop.Gate gate) {
+        super(body, gate);
         this.scheduler = scheduler;
-        this.gate = gate;
-        this.thread = VirtualThreads.create(this, body);
     }
 
-    /** Called by the JDK when the thread can run. */
     @Override
-    public void execute(Runnable runnable) {
-        if (continuation == null) {
-            continuation = runnable;
-        }
+    protected void submit() {
         for (int seen = state; seen == OFF || seen == MOUNTED; seen = state) {
             if (STATE.compareAndSet(this, seen, seen == OFF ? QUEUED : AGAIN)) {
                 if (seen == OFF) {
@@ -79,7 +67,7 @@ final class Task implements Executor {
     /** Runs the thread until it lets go. True if it can run again already, and the caller must queue it. */
     boolean run() {
         state = MOUNTED;
-        Objects.requireNonNull(continuation).run();
+        resume();
         gate.unmounted();
         if (STATE.compareAndSet(this, MOUNTED, OFF)) {
             return false;

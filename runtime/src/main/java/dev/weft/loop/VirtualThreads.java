@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -63,52 +64,64 @@ public final class VirtualThreads {
         }
     }
 
+    /** The gate that a loop was given for the thread, or null for any other thread. */
+    public static Loop.@Nullable Gate gateOf(Thread thread) {
+        return Internals.VIRTUAL_THREAD.isInstance(thread)
+                        && Internals.SCHEDULER.get(thread) instanceof Scheduled own
+                        && own.thread == thread
+                ? own.gate
+                : null;
+    }
+
     /**
-     * An unstarted thread. Whenever it can run, the scheduler gets the same task, which a platform thread must run. That
-     * may happen before the previous run has quite returned.
+     * One virtual thread, and the scheduler that the JDK sees for it.
+     *
+     * <p>A virtual thread inherits its maker's scheduler. Those made by application code or by the JDK, such as its socket
+     * pollers, must outlive ours, so they are passed on to the JDK's scheduler.
      */
-    public static Thread create(Executor scheduler, Runnable body) {
+    public abstract static class Scheduled implements Executor {
+        public final Thread thread;
+        final Loop.Gate gate;
+
+        /** Set by the thread's start, which happens before every other call. */
+        private @Nullable Runnable continuation;
+
+        /** The thread is not started. */
+        @SuppressWarnings("this-escape") // the JDK only keeps the reference until the thread starts
+        protected Scheduled(Runnable body, Loop.Gate gate) {
+            this.gate = gate;
+            this.thread = create(this, body);
+        }
+
+        /** The thread can run, and a platform thread must {@link #resume} it. Its last run may not have quite returned. */
+        protected abstract void submit();
+
+        /** Runs the thread until it parks, yields or ends. */
+        protected final void resume() {
+            Objects.requireNonNull(continuation).run();
+        }
+
+        @Override
+        public final void execute(Runnable runnable) {
+            if (continuation == null) {
+                continuation = runnable;
+            }
+            if (continuation == runnable) {
+                submit();
+            } else {
+                Internals.JDK_SCHEDULER.execute(runnable);
+            }
+        }
+    }
+
+    private static Thread create(Executor scheduler, Runnable body) {
         try {
-            Executor exclusive = new Exclusive(scheduler);
-            Thread.Builder builder = (Thread.Builder) Internals.BUILDER.invoke(exclusive);
+            Thread.Builder builder = (Thread.Builder) Internals.BUILDER.invoke(scheduler);
             return builder.inheritInheritableThreadLocals(false).unstarted(body);
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {
             throw new AssertionError(e);
-        }
-    }
-
-    /** The gate that a real loop was given for the thread, or null for any other thread. */
-    public static Loop.@Nullable Gate gateOf(Thread thread) {
-        return Internals.VIRTUAL_THREAD.isInstance(thread)
-                        && Internals.SCHEDULER.get(thread) instanceof Exclusive exclusive
-                        && exclusive.scheduler instanceof Task task
-                        && task.thread == thread
-                ? task.gate
-                : null;
-    }
-
-    /**
-     * A virtual thread inherits its maker's scheduler. Those made by application code or by the JDK, such as its socket
-     * pollers, must outlive ours, so they are passed on to the JDK's scheduler.
-     */
-    private static final class Exclusive implements Executor {
-        private final Executor scheduler;
-
-        /** Set by the thread's start, which happens before every other call. */
-        private @Nullable Runnable own;
-
-        Exclusive(Executor scheduler) {
-            this.scheduler = scheduler;
-        }
-
-        @Override
-        public void execute(Runnable continuation) {
-            if (own == null) {
-                own = continuation;
-            }
-            (own == continuation ? scheduler : Internals.JDK_SCHEDULER).execute(continuation);
         }
     }
 

@@ -125,7 +125,12 @@ public final class SimProcess implements Loop {
 
     @Override
     public Thread newThread(Runnable body, Gate gate) {
-        Thread thread = VirtualThreads.create(continuation -> submit(continuation, gate), body);
+        Thread thread = new VirtualThreads.Scheduled(body, gate) {
+            @Override
+            protected void submit() {
+                SimProcess.this.submit(this::resume, gate);
+            }
+        }.thread;
         thread.setUncaughtExceptionHandler((_, thrown) -> timeline.crashed(thrown));
         if (timeline.traces()) {
             made.add(thread);

@@ -14,24 +14,79 @@ import org.jspecify.annotations.Nullable;
  */
 final class Calls {
     private final Site site;
+    private final Application app;
+    private final Meters meters;
+    private final Strands strands;
+    private final Cells cells;
+    private final Loans loans;
+    private final Ledger ledger;
+    private final Causality causality;
+    private final UnlockedWrites unlocked;
+    private final Operations operations;
+    private final Heads heads;
+    private final Pieces pieces;
+    private final Fence fence;
+    private final Joins joins;
+    private final QueueReports queueReports;
 
-    Calls(Site site) {
+    Calls(
+            Site site,
+            Application app,
+            Meters meters,
+            Strands strands,
+            Cells cells,
+            Loans loans,
+            Ledger ledger,
+            Causality causality,
+            UnlockedWrites unlocked,
+            Operations operations,
+            Heads heads,
+            Pieces pieces,
+            Fence fence,
+            Joins joins,
+            QueueReports queueReports) {
         this.site = site;
+        this.app = app;
+        this.meters = meters;
+        this.strands = strands;
+        this.cells = cells;
+        this.loans = loans;
+        this.ledger = ledger;
+        this.causality = causality;
+        this.unlocked = unlocked;
+        this.operations = operations;
+        this.heads = heads;
+        this.pieces = pieces;
+        this.fence = fence;
+        this.joins = joins;
+        this.queueReports = queueReports;
     }
 
-    /** Performs the operation wherever the object is. */
+    /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
     Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
-        Route route = new Route(site, strand, op, ref, strand.waitedMillis);
+        if (op != Op.EXIT) {
+            TaskGroup.refuseIfUndone(ref);
+            unlocked.calling(strand);
+        }
+        try {
+            return route(strand, op, ref, payload);
+        } finally {
+            unlocked.resumed(strand);
+        }
+    }
+
+    private Reply route(Strand strand, Op op, Ref ref, byte[] payload) {
+        Route route = new Route(cells, loans, strand, op, ref, strand.waitedMillis);
         strand.waitedMillis = 0;
         if (strand.frame != null) {
-            site.loans.awaitStamp(strand, strand.frame.cell);
+            loans.awaitStamp(strand, strand.frame.cell);
         }
         route.begin();
         try {
             for (int bounces = 0; ; bounces++) {
                 strand.await(route::find);
                 if (route.isHere()) {
-                    return site.operations.run(strand, op, route, payload);
+                    return operations.run(strand, op, route, payload);
                 }
                 if (strand.frame != null) {
                     strand.frame.hasRead = false; // it has just met its object
@@ -43,7 +98,7 @@ final class Calls {
             }
         } finally {
             route.end();
-            site.meters.returned(strand.frame, op, route.sinceNanos);
+            meters.returned(strand.frame, op, route.sinceNanos);
         }
     }
 
@@ -62,9 +117,9 @@ final class Calls {
     }
 
     private Reply callOut(Strand strand, Route route, byte[] payload) {
-        strand.context = site.app.context().capture();
-        site.causality.beforeCall(strand, route.owner);
-        Strand.Outcall call = depart(strand, route, site.pieces.sendAhead(strand, route.owner, route.op, payload));
+        strand.context = app.context().capture();
+        causality.beforeCall(strand, route.owner);
+        Strand.Outcall call = depart(strand, route, pieces.sendAhead(strand, route.owner, route.op, payload));
         if (call == null) {
             return Reply.of(Reply.Kind.MOVED, 0);
         }
@@ -77,8 +132,8 @@ final class Calls {
         } finally {
             endCall(strand, route, call);
         }
-        site.app.context().update(strand.context);
-        return site.pieces.whole(strand, route.op, Objects.requireNonNull(call.reply));
+        app.context().update(strand.context);
+        return pieces.whole(strand, route.op, Objects.requireNonNull(call.reply));
     }
 
     /** Null if the owner has gone meanwhile. */
@@ -96,9 +151,9 @@ final class Calls {
             Strand.Outcall call = strand.new Outcall(target, before, route.op == Op.ENTER);
             strand.outcall = call;
             int delay = route.delayMillis();
-            strand.deps = site.ledger.unsavedOf(strand.deps);
-            Baggage baggage = strand.depart();
-            sendHead(
+            strand.deps = ledger.unsavedOf(strand.deps);
+            Baggage baggage = heads.depart(strand);
+            heads.send(
                     strand,
                     target,
                     new Call(strand.id, strand.depth, delay, strand.footprint, baggage, route.op, route.ref, payload));
@@ -121,18 +176,9 @@ final class Calls {
         }
     }
 
-    private void sendHead(Strand strand, long to, Message message) {
-        site.send(to, message);
-        site.notices.sent(to, strand.deps);
-        site.heartbeats.sent(strand, to);
-        if (strand.isUrgent()) {
-            site.loop.expectUrgent();
-        }
-    }
-
     void returned(long from, Return message) {
-        site.pieces.headArrived(message.thread());
-        Strand strand = site.strands.get(message.thread());
+        pieces.headArrived(message.thread());
+        Strand strand = strands.get(message.thread());
         if (strand == null || strand.death != null || strand.outcall == null || strand.outcall.target != from) {
             return;
         }
@@ -140,24 +186,20 @@ final class Calls {
         if (strand.held != null) {
             site.willUse(strand.held.ref); // its release probably comes next
         }
-        site.ledger.expect(message.baggage().deps(), true);
-        strand.arrive(message.baggage());
-
-        site.fence.checkAnchors(strand);
+        heads.arrive(strand, message.baggage(), true);
     }
 
     void called(long from, Call call) {
-        site.pieces.headArrived(call.thread());
-        Strand strand = site.strands.get(call.thread());
+        pieces.headArrived(call.thread());
+        Strand strand = strands.get(call.thread());
         if (strand != null && strand.death != null) {
             return;
         }
-        if (site.fence.goneFrom(call.footprint()) != 0) {
+        if (fence.goneFrom(call.footprint()) != 0) {
             return; // the caller will see the same eviction
         }
         if (strand == null) {
-            strand = new Strand(site, call.thread(), call.footprint());
-            site.strands.put(strand.id, strand);
+            strand = strands.create(call.thread(), call.footprint());
         }
         strand.footprint = call.footprint();
         strand.incoming = call;
@@ -166,10 +208,8 @@ final class Calls {
         strand.calledNanos = site.loop.nanoTime();
 
         Strand visitor = strand;
-        Thread fresh = strand.thread == null ? site.newThread(strand, () -> visit(visitor)) : null;
-        site.ledger.expect(call.baggage().deps(), false);
-        strand.arrive(call.baggage());
-        site.fence.checkAnchors(strand);
+        Thread fresh = strand.thread == null ? strands.newThread(strand, () -> visit(visitor)) : null;
+        heads.arrive(strand, call.baggage(), false);
         if (fresh != null) {
             fresh.start();
         }
@@ -199,13 +239,13 @@ final class Calls {
         long caller = strand.caller;
         int depth = strand.depth;
         strand.depth = call.depth();
-        ThreadContext.Attached context = site.app.context().attach(strand.context);
+        ThreadContext.Attached context = app.context().attach(strand.context);
         Reply reply;
         try {
-            byte[] payload = site.pieces.whole(strand, call.op(), call.payload());
+            byte[] payload = pieces.whole(strand, call.op(), call.payload());
             Route route = takeUp(strand, call);
             reply = route.isHere()
-                    ? site.operations.run(strand, call.op(), route, payload)
+                    ? operations.run(strand, call.op(), route, payload)
                     : Reply.of(Reply.Kind.MOVED, route.owner);
         } catch (RuntimeException | Error e) {
             reply = refusal(strand, e);
@@ -213,15 +253,15 @@ final class Calls {
             strand.depth = depth;
             strand.context = context == null ? Reply.EMPTY : context.detach();
         }
-        return answer(strand, caller, site.pieces.sendAhead(strand, caller, call.op(), reply));
+        return answer(strand, caller, pieces.sendAhead(strand, caller, call.op(), reply));
     }
 
     private Route takeUp(Strand strand, Call call) {
-        Route route = new Route(site, strand, call.op(), call.ref(), call.delayMillis());
+        Route route = new Route(cells, loans, strand, call.op(), call.ref(), call.delayMillis());
         strand.await(() -> {
             if (strand.incoming != null) {
                 strand.incoming = null;
-                site.queueReports.waited(strand.id, route.sinceNanos - strand.calledNanos);
+                queueReports.waited(strand.id, route.sinceNanos - strand.calledNanos);
             }
             return route.find();
         });
@@ -238,10 +278,10 @@ final class Calls {
     private boolean answer(Strand strand, long caller, Reply reply) {
         boolean[] stays = {true};
         strand.await(() -> {
-            if (!site.causality.mayReturn(strand, caller)) {
+            if (!causality.mayReturn(strand, caller)) {
                 return false;
             }
-            sendHead(strand, caller, new Return(strand.id, strand.depart(), reply));
+            heads.send(strand, caller, new Return(strand.id, heads.depart(strand), reply));
             stays[0] = headLeft(strand);
             return true;
         });
@@ -254,13 +294,13 @@ final class Calls {
             return true;
         }
         if (strand.pins > 0) {
-            site.joins.watch(strand);
+            joins.watch(strand);
             return true;
         }
-        site.joins.unwatch(strand);
+        joins.unwatch(strand);
         strand.thread = null;
         if (strand.held == null) {
-            site.strands.remove(strand.id);
+            strands.remove(strand);
         }
         return false;
     }

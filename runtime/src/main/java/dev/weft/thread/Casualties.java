@@ -15,6 +15,7 @@ import java.util.Map;
  */
 final class Casualties {
     private final Site site;
+    private final Strands strands;
     private final Fence fence;
     private final Slices<Strand> search;
 
@@ -24,10 +25,11 @@ final class Casualties {
     private Collection<View.Member> members = List.of();
     private long searchedEpoch;
 
-    Casualties(Site site, Fence fence) {
+    Casualties(Site site, Strands strands, Fence fence) {
         this.site = site;
+        this.strands = strands;
         this.fence = fence;
-        search = new Slices<>(site, this::examine, this::searchEnded);
+        search = new Slices<>(site.loop, this::examine, this::searchEnded);
     }
 
     /** Every thread here that the fences up to this epoch kill has been declared dead. */
@@ -45,7 +47,7 @@ final class Casualties {
         if (view.fenceEpoch() != searchedEpoch) {
             if (anyGone) {
                 search.clear();
-                search.run(site.strands.values());
+                search.run(strands.values());
             } else if (!search.isUnderWay()) {
                 searchEnded();
             }
@@ -60,7 +62,7 @@ final class Casualties {
     }
 
     private void examine(Strand strand) {
-        if (strand.death != null || site.strands.get(strand.id) != strand) {
+        if (strand.death != null || strands.get(strand.id) != strand) {
             return;
         }
         long gone = goneFrom(strand);

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.Ledger.Need;
+import java.util.function.Consumer;
 
 /**
  * Lets threads go on past releases that are not saved yet, without the outside learning of them and without a write
@@ -14,10 +15,17 @@ final class Causality {
     private static final int MAX_DEPS = 96;
 
     private final Site site;
+    private final Ledger ledger;
+    private final SaveNotices notices;
+    private final Consumer<Cell> repair;
     private final RecentWrites recent = new RecentWrites();
 
-    Causality(Site site) {
+    /** @param repair undoes what an object has built on a lost record */
+    Causality(Site site, Ledger ledger, SaveNotices notices, Consumer<Cell> repair) {
         this.site = site;
+        this.ledger = ledger;
+        this.notices = notices;
+        this.repair = repair;
     }
 
     /**
@@ -47,7 +55,7 @@ final class Causality {
      * monitor whose release could overlap with it, one wait here saves a notice at every hop of the way back.
      */
     boolean mayReturn(Strand strand, long caller) {
-        Ledger ledger = site.ledger;
+
         strand.deps = ledger.unsavedOf(strand.deps);
         if (!strand.deps.isEmpty()
                 && strand.frame == null
@@ -63,7 +71,7 @@ final class Causality {
 
     /** Nobody waits by choice while others may queue behind it, or where a notice costs no packet of its own. */
     private boolean canSpareAWait(Strand strand, long peer) {
-        return strand.contended == 0 && strand.held == null && site.notices.isQuiet(peer);
+        return strand.contended == 0 && strand.held == null && notices.isQuiet(peer);
     }
 
     boolean isHot(int shard, Ref ref) {
@@ -98,17 +106,17 @@ final class Causality {
     /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */
     boolean meet(Strand strand, Cell cell) {
         if (cell.discarded) {
-            site.fence.kill(strand, "the service of " + cell.ref + " was broken off as it entered");
+            strand.kill("the service of " + cell.ref + " was broken off as it entered");
             strand.checkAlive();
         }
-        if (cell.exposed && cell.unstamped != null && !site.loans.isStamped(strand, cell.unstamped)) {
+        if (cell.exposed && cell.unstamped != null && !cell.unstamped.isStamped(strand)) {
             return false;
         }
         Deps there = cell.seen.union(cell.lent);
         if (strand.deps == there && there == cell.seen && !cell.repairing && (!cell.exposed || there.isEmpty())) {
             return true;
         }
-        Ledger ledger = site.ledger;
+
         boolean busyWithIt = cell.saver == strand || cell.maker == strand;
         Deps both = ledger.unsavedOf(strand.deps).union(ledger.unsavedOf(there));
         if (strand.activeIn == cell || busyWithIt) {
@@ -116,7 +124,7 @@ final class Causality {
         }
         Deps doubtful = ledger.doubtfulOf(both);
         if (doubtful.any(ledger.lost)) {
-            repair(cell);
+            repair.accept(cell);
             failIfVoid(strand);
         }
         if (cell.repairing && !busyWithIt) {
@@ -152,15 +160,15 @@ final class Causality {
 
     /** A step: done once everything that the strand has seen is saved. */
     boolean settle(Strand strand) {
-        strand.deps = site.ledger.unsavedOf(strand.deps);
+        strand.deps = ledger.unsavedOf(strand.deps);
         failIfVoid(strand);
-        return site.ledger.decided(strand, strand.deps);
+        return ledger.decided(strand, strand.deps);
     }
 
     boolean hasNothingOpen(Strand strand, Cell cell) {
         try (var _ = site.loop.lock()) {
             return cell.unstamped == null
-                    && !strand.deps.union(cell.seen).union(cell.lent).any(site.ledger.unsaved);
+                    && !strand.deps.union(cell.seen).union(cell.lent).any(ledger.unsaved);
         }
     }
 
@@ -169,11 +177,11 @@ final class Causality {
         strand.checkAlive();
     }
 
-    private void killIfVoid(Strand strand) {
-        Deps lost = strand.deps.filter(site.ledger.lost);
+    /** Kills the thread if it has made or seen a record that is lost. */
+    void killIfVoid(Strand strand) {
+        Deps lost = strand.deps.filter(ledger.lost);
         if (!lost.isEmpty()) {
-            site.fence.kill(
-                    strand,
+            strand.kill(
                     "a write that it had made or seen was lost when the node of shard " + lost.shard(0) + " failed");
         }
     }
@@ -187,13 +195,13 @@ final class Causality {
         // A log survives as a prefix, so a record need not name the earlier ones of its own.
         int term = cell.borrowed ? -1 : site.shards().term(cell.shard);
         Deps deps = cell.seen.without(cell.shard, term);
-        return history.then(state, deps, site.ledger.unsaved);
+        return history.then(state, deps, ledger.unsaved);
     }
 
     /** Whether the cell's state has no version that may be void, and its next will have none. */
     boolean isSettled(Cell cell) {
         History history = cell.history;
-        return history != null && history.versions().isEmpty() && !cell.seen.any(site.ledger.unsaved);
+        return history != null && history.versions().isEmpty() && !cell.seen.any(ledger.unsaved);
     }
 
     /** The cell reflects this record from now on. */
@@ -212,48 +220,12 @@ final class Causality {
      */
     void opened(Cell cell) {
         long stamp = recent.stamp(cell.shard, cell.ref);
-        if (stamp != 0 && site.ledger.unsaved.keeps(cell.shard, stamp)) {
+        if (stamp != 0 && ledger.unsaved.keeps(cell.shard, stamp)) {
             saw(cell, stamp);
         }
     }
 
     void serving(int shard) {
         recent.forget(shard);
-    }
-
-    /** If the cell has seen a lost record: fails the threads that saw it too, and undoes the void versions. */
-    private void repair(Cell cell) {
-        if (cell.lent.any(site.ledger.lost)) {
-            cell.seen = cell.seen.union(cell.lent);
-            cell.lent = cell.lent.filter((shard, stamp) -> !site.ledger.lost.keeps(shard, stamp));
-        }
-        if (cell.repairing || !cell.seen.any(site.ledger.lost)) {
-            return;
-        }
-        cell.repairing = true;
-        site.cells.use(cell);
-        for (Strand occupant : cell.occupants()) {
-            if (occupant.activeIn == cell) {
-                occupant.deps = occupant.deps.union(cell.seen);
-            }
-            killIfVoid(occupant);
-        }
-        Deps[] undone = {Deps.NONE};
-        Runnable dropVoidVersions = () -> {
-            undone[0] = cell.seen.filter(site.ledger.lost);
-            if (cell.borrowed && undone[0].any((shard, _) -> shard == cell.shard)) {
-                // No patch undoes the object's own record, so only its primary knows the state.
-                site.cells.discard(cell, "a write to " + cell.ref + " was lost when the node of its shard failed");
-            }
-            if (cell.history != null) {
-                cell.history = cell.history.without(site.ledger.lost);
-            }
-        };
-        site.rollbacks.undo(cell, () -> Saves.ALL, dropVoidVersions, _ -> {
-            cell.seen = cell.seen.beyond(undone[0]);
-            cell.repairing = false;
-            cell.wakeSleepers();
-            site.cells.leave(cell);
-        });
     }
 }

@@ -1,7 +1,6 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
-import dev.weft.placement.ShardMap;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,7 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,10 @@ final class Cells {
     private final long idleLimitBytes = Runtime.getRuntime().maxMemory() / 16;
 
     private final Site site;
+    private final Application app;
+    private final Ledger ledger;
+    private final Causality causality;
+    private final Consumer<Cell> giveBack;
     private final Map<Ref, Cell> table = new HashMap<>();
 
     /** Idle cells that may be dropped, oldest first, with their weights. */
@@ -33,8 +36,13 @@ final class Cells {
 
     private long idleBytes;
 
-    Cells(Site site) {
+    /** @param giveBack returns a borrowed object that has fallen idle to its primary */
+    Cells(Site site, Application app, Ledger ledger, Causality causality, Consumer<Cell> giveBack) {
         this.site = site;
+        this.app = app;
+        this.ledger = ledger;
+        this.causality = causality;
+        this.giveBack = giveBack;
     }
 
     @Nullable
@@ -48,9 +56,9 @@ final class Cells {
 
     Cell open(Ref ref, int shard) {
         byte[] stored = site.shards().read(shard, ref);
-        History history = stored == null ? null : History.decode(stored, site.ledger.unsaved);
+        History history = stored == null ? null : History.decode(stored, ledger.unsaved);
         Cell cell = new Cell(ref, shard, site.shards().term(shard), history);
-        site.causality.opened(cell);
+        causality.opened(cell);
         table.put(ref, cell);
         return cell;
     }
@@ -90,7 +98,7 @@ final class Cells {
             if (strand.pins > 0) {
                 discard(cell, "thread " + strand.id + " ended holding a lock inside " + cell.ref);
                 if (cell.body != null) {
-                    site.app.abandon(cell.body, strand.id);
+                    app.abandon(cell.body, strand.id);
                 }
             }
             leave(cell);
@@ -101,7 +109,7 @@ final class Cells {
     private void leaveForGood(Cell cell) {
         boolean keptOthersOut = cell.discarded;
         if (drop(cell) && cell.borrowed) {
-            site.loans.giveBack(cell);
+            giveBack.accept(cell);
         }
         if (keptOthersOut) {
             site.wakeStalled();
@@ -109,7 +117,7 @@ final class Cells {
     }
 
     private void keepOrDrop(Cell cell, int bytes) {
-        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.loadCalled && !site.causality.isHot(cell.shard, cell.ref)) {
+        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.loadCalled && !causality.isHot(cell.shard, cell.ref)) {
             drop(cell);
             return;
         }
@@ -131,7 +139,8 @@ final class Cells {
         return table.values().stream().filter(cell -> cell.shard == shard).toList();
     }
 
-    private boolean keepOnLoan(Cell cell) {
+    /** Returns false if the cell was idle, and is dropped instead. */
+    boolean keepOnLoan(Cell cell) {
         if (cell.users == 0) {
             drop(cell);
             return false;
@@ -140,25 +149,9 @@ final class Cells {
         return true;
     }
 
-    void viewChanged(ShardMap before, ShardMap now) {
-        if (before.count() == 0
-                || IntStream.range(0, now.count())
-                        .allMatch(shard -> before.generation(shard) == now.generation(shard))) {
-            return;
-        }
-        for (Cell cell : List.copyOf(table.values())) {
-            if (before.generation(cell.shard) == now.generation(cell.shard)) {
-                continue;
-            }
-            if (now.doubted(cell.shard)) {
-                table.remove(cell.ref); // the barrier keeps newcomers out
-                String reason = "the service of " + cell.ref + " on " + site.nameOf(site.self) + " was broken off";
-                cell.occupants().forEach(strand -> site.fence.killBeforeFailover(strand, cell.shard, reason));
-                discard(cell, reason);
-            } else if (keepOnLoan(cell)) {
-                site.loans.reclaim(cell.shard);
-            }
-        }
+    /** Makes room for a new cell of the object, though this one may still be in use. */
+    void forget(Cell cell) {
+        table.remove(cell.ref);
     }
 
     /**
@@ -171,7 +164,7 @@ final class Cells {
             if (cell.users == 0) {
                 leaveForGood(cell);
             }
-            cell.occupants().forEach(strand -> site.fence.kill(strand, reason));
+            cell.occupants().forEach(strand -> strand.kill(reason));
         }
     }
 

@@ -36,19 +36,19 @@ public final class Census implements Witness {
 
     @Override
     public boolean answer(Query query, Answer answer) {
-        Site site = runtime.site();
-        if (site == null) {
+        Wiring wiring = runtime.wiring();
+        if (wiring == null) {
             return false;
         }
         switch (query) {
-            case Query.Origins origins -> origins(site, origins, answer);
-            case Query.Matching matching -> matching(site, matching, answer);
-            case Query.Describe describe -> describe(site, describe, answer);
-            case Query.Locks locks -> locks(site, locks, answer);
-            case Query.Queues _ -> queues(site, answer);
-            case Query.Measure _ -> answerWith(site.meters.read(), answer);
+            case Query.Origins origins -> origins(wiring, origins, answer);
+            case Query.Matching matching -> matching(wiring, matching, answer);
+            case Query.Describe describe -> describe(wiring, describe, answer);
+            case Query.Locks locks -> locks(wiring, locks, answer);
+            case Query.Queues _ -> queues(wiring, answer);
+            case Query.Measure _ -> answerWith(wiring.meters.read(), answer);
             case Query.Interrupt(ThreadId thread) -> {
-                var _ = site.interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
+                var _ = wiring.interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
             }
         }
         return true;
@@ -60,7 +60,7 @@ public final class Census implements Witness {
     }
 
     /** Strands are in order of arrival, so the first that match are the oldest. */
-    private static void origins(Site site, Query.Origins query, Answer answer) {
+    private static void origins(Wiring wiring, Query.Origins query, Answer answer) {
         List<Births.Birth> oldest = new ArrayList<>();
         int[] count = {0};
         Consumer<Strand> visit = strand -> {
@@ -73,10 +73,10 @@ public final class Census implements Witness {
                 oldest.add(birth);
             }
         };
-        Slices.scan(site, visit, () -> answerWith(new Births(count[0], oldest), answer));
+        wiring.strands.scan(visit, () -> answerWith(new Births(count[0], oldest), answer));
     }
 
-    private static void matching(Site site, Query.Matching query, Answer answer) {
+    private static void matching(Wiring wiring, Query.Matching query, Answer answer) {
         Consumer<Strand> visit = strand -> {
             if ((query.state() == null || query.state() == state(strand))
                     && (query.object().isEmpty() || touches(strand, query.object()))
@@ -84,20 +84,20 @@ public final class Census implements Witness {
                 answer.add(strand.id);
             }
         };
-        Slices.scan(site, visit, answer::end);
+        wiring.strands.scan(visit, answer::end);
     }
 
-    private static void describe(Site site, Query.Describe query, Answer answer) {
+    private static void describe(Wiring wiring, Query.Describe query, Answer answer) {
         Consumer<ThreadId> visit = thread -> {
-            Strand strand = site.strands.get(thread);
+            Strand strand = wiring.strands.get(thread);
             if (strand != null) {
                 answer.add(presence(strand, query.withStack()));
             }
         };
-        new Slices<>(site, visit, answer::end).run(query.threads());
+        new Slices<>(wiring.site.loop, visit, answer::end).run(query.threads());
     }
 
-    private static void queues(Site site, Answer answer) {
+    private static void queues(Wiring wiring, Answer answer) {
         Consumer<Strand> visit = strand -> {
             Cell cell = strand.awaited;
             if (cell != null
@@ -112,10 +112,10 @@ public final class Census implements Witness {
                         awaitedMillis(strand)));
             }
         };
-        Slices.scan(site, visit, answer::end);
+        wiring.strands.scan(visit, answer::end);
     }
 
-    private static void locks(Site site, Query.Locks query, Answer answer) {
+    private static void locks(Wiring wiring, Query.Locks query, Answer answer) {
         record Rank(Cell cell, boolean dead, int queued, int waiting) {}
         Comparator<Rank> order =
                 Comparator.comparing(Rank::dead).thenComparingInt(Rank::queued).thenComparingInt(Rank::waiting);
@@ -146,7 +146,7 @@ public final class Census implements Witness {
                 answer.add(lockState(rank.cell()));
             }
         };
-        Slices.scan(site, visit, () -> new Slices<>(site, report, answer::end).run(best));
+        wiring.strands.scan(visit, () -> new Slices<>(wiring.site.loop, report, answer::end).run(best));
     }
 
     private static LockState lockState(Cell cell) {
@@ -257,6 +257,6 @@ public final class Census implements Witness {
                 && strand.life.ordinary
                 && !strand.isInside()
                 && state(strand) == ThreadState.PARKED;
-        return !idle && strand.site.strands.get(strand.id) == strand;
+        return !idle && Wiring.of(strand).strands.get(strand.id) == strand;
     }
 }

@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The site of this process's present incarnation. Between incarnations there is none, and threads wait for the next. */
+/** The wiring of this process's present incarnation. Between incarnations there is none, and threads wait for the next. */
 final class CurrentSite {
     private final Loop loop;
     private final List<Thread> awaitingSite = new ArrayList<>();
-    private @Nullable Site site;
+    private @Nullable Wiring wiring;
     private boolean closed;
     private String lastExpulsion = "this process has not joined the cluster";
 
@@ -21,15 +21,15 @@ final class CurrentSite {
         this.loop = loop;
     }
 
-    void begin(Site joined) {
-        site = joined;
+    void begin(Wiring joined) {
+        wiring = joined;
         awaitingSite.forEach(LockSupport::unpark);
     }
 
     void end(String reason) {
         lastExpulsion = reason;
         ifPresent(ended -> ended.expel(reason));
-        site = null;
+        wiring = null;
     }
 
     /** There will be no next incarnation, and no timer to end a wait for one. */
@@ -40,21 +40,21 @@ final class CurrentSite {
     }
 
     @Nullable
-    Site get() {
-        return site;
+    Wiring get() {
+        return wiring;
     }
 
-    void ifPresent(Consumer<Site> action) {
-        if (site != null) {
-            action.accept(site);
+    void ifPresent(Consumer<Wiring> action) {
+        if (wiring != null) {
+            action.accept(wiring);
         }
     }
 
     /** Runs the action under the lock, waiting for the member to rejoin if it has to. Call without the lock. */
-    <T> T await(Function<Site, T> action) {
+    <T> T await(Function<Wiring, T> action) {
         try (var _ = loop.lock()) {
-            if (site != null) {
-                return action.apply(site);
+            if (wiring != null) {
+                return action.apply(wiring);
             }
         }
         Thread thread = Thread.currentThread();
@@ -67,8 +67,8 @@ final class CurrentSite {
         try {
             while (true) {
                 try (var _ = loop.lock()) {
-                    if (site != null) {
-                        return action.apply(site);
+                    if (wiring != null) {
+                        return action.apply(wiring);
                     }
                     if (closed || loop.nanoTime() - deadline >= 0) {
                         throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);

@@ -69,7 +69,7 @@ final class CurrentStrand {
             throw new RefusedError("Code that carries a thread's context or records its spans cannot use Weft.");
         }
         long askedNanos = loop.nanoTime();
-        Strand attached = current.await(site -> site.origin.attach());
+        Strand attached = current.await(wiring -> wiring.origin.attach());
         attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
         strands.set(attached);
         JavaThreads.attached(Thread.currentThread(), attached);

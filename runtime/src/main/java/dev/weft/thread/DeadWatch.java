@@ -46,6 +46,10 @@ final class DeadWatch {
     private static final int LOGGED_THREADS = 5;
 
     private final Site site;
+    private final Strands strands;
+    private final Rollbacks rollbacks;
+    private final Origin origin;
+    private final Loans loans;
     private final Casualties casualties;
 
     /** The dead that are not yet fenced are in one of these. Only a message or a view can move on those that rest. */
@@ -76,10 +80,14 @@ final class DeadWatch {
     private boolean anyNewlyStuck;
     private boolean attention;
 
-    DeadWatch(Site site, Casualties casualties) {
+    DeadWatch(Site site, Strands strands, Rollbacks rollbacks, Origin origin, Loans loans, Casualties casualties) {
         this.site = site;
+        this.strands = strands;
+        this.rollbacks = rollbacks;
+        this.origin = origin;
+        this.loans = loans;
         this.casualties = casualties;
-        pass = new Slices<>(site, this::review, this::passEnded);
+        pass = new Slices<>(site.loop, this::review, this::passEnded);
     }
 
     /** Makes a thread that has just died notice it. */
@@ -146,7 +154,7 @@ final class DeadWatch {
     }
 
     boolean isStuckIn(Ref ref) {
-        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.runtime.monitorNames.of(ref));
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.monitorNames.of(ref));
     }
 
     boolean isListedAsStuck(ThreadId thread) {
@@ -183,7 +191,7 @@ final class DeadWatch {
     }
 
     private void passEnded() {
-        site.rollbacks.wipeStains();
+        rollbacks.wipeStains();
         setAttention(anyRuns && !watched.isEmpty());
         lastCheckNanos = watched.isEmpty() ? 0 : site.loop.nanoTime() - passStartNanos;
         if (anyNewlyStuck) {
@@ -217,7 +225,7 @@ final class DeadWatch {
         boolean inside = strand.isInside();
         boolean runs = inside || (strand.life != null && strand.life.runsOn());
         if (strand.life != null && (!runs || age > Limits.GRACE_NANOS)) {
-            site.origin.failed(strand);
+            origin.failed(strand);
         }
         if (runs && age > Limits.GRACE_NANOS) {
             kick(strand, death);
@@ -244,13 +252,13 @@ final class DeadWatch {
 
     /** A started thread that {@code runs} on outside all shared calls stays watched, so that its polls can end it. */
     private void stopped(Strand strand, Death death, boolean runs) {
-        site.rollbacks.stopped(strand);
-        boolean holdsAnything = site.rollbacks.awaitsFence(strand) || closedShards.containsKey(strand);
+        rollbacks.stopped(strand);
+        boolean holdsAnything = rollbacks.awaitsFence(strand) || closedShards.containsKey(strand);
         boolean fenced = site.expelled() != null || death.echo.advance(holdsAnything);
         if (fenced) {
-            site.strands.remove(strand.id, strand);
+            strands.remove(strand);
             closedShards.remove(strand);
-            site.rollbacks.fenced(strand);
+            rollbacks.fenced(strand);
         }
         if (!runs && !unwinding.contains(strand)) {
             watched.remove(strand);
@@ -269,7 +277,7 @@ final class DeadWatch {
         for (Strand strand : unwinding) {
             epoch = Math.min(epoch, Objects.requireNonNull(strand.death).afterEpoch);
         }
-        Set<Long> shards = new TreeSet<>(site.loans.unclaimed());
+        Set<Long> shards = new TreeSet<>(loans.unclaimed());
         closedShards.values().forEach(shards::addAll);
         List<View.Stuck> listed = new ArrayList<>(stuck.values());
         if (!shards.isEmpty()) {

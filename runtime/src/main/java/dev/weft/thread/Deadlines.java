@@ -63,6 +63,7 @@ final class Deadlines {
     }
 
     private final Site site;
+    private final Strands strands;
     private final Pulse pulse;
     private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
     private final LongOpenHashSet silent = new LongOpenHashSet();
@@ -75,8 +76,9 @@ final class Deadlines {
     private long loadedNanos;
     private long busyUntilNanos;
 
-    Deadlines(Site site, Pulse pulse) {
+    Deadlines(Site site, Strands strands, Pulse pulse) {
         this.site = site;
+        this.strands = strands;
         this.pulse = pulse;
         joinedNanos = site.loop.nanoTime();
         busyUntilNanos = joinedNanos;
@@ -103,7 +105,7 @@ final class Deadlines {
             while (heads[end] != 0) {
                 end++;
             }
-            Watch watch = watch(site.strands.get(new ThreadId(site.self, heads[start])));
+            Watch watch = watch(strands.get(new ThreadId(site.self, heads[start])));
             if (watch != null) {
                 watch.head = from;
                 gotOn(watch, Arrays.copyOfRange(heads, start + 1, end), now);
@@ -136,7 +138,7 @@ final class Deadlines {
     }
 
     void told(Unserved unserved) {
-        Strand strand = site.strands.get(unserved.thread());
+        Strand strand = strands.get(unserved.thread());
         Watch watch = watch(strand);
         if (strand != null && watch != null) {
             watch.unservedShard = unserved.shard();
@@ -203,7 +205,7 @@ final class Deadlines {
         long now = clock();
         peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
         if (silent.size() > silentBefore) {
-            Slices.scan(site, this::examine, () -> {});
+            strands.scan(this::examine, () -> {});
         }
         near.removeIf(strand -> !mayFallDue(strand));
     }
@@ -237,7 +239,7 @@ final class Deadlines {
         long used = loadExcuses ? clock() - watch.progressAt : unexcused;
         String reason = used > Limits.PATIENCE_NANOS ? whyLate(watch) : silence(watch);
         if (reason != null) {
-            site.fence.kill(strand, reason);
+            strand.kill(reason);
         }
         return reason == null && unexcused > Limits.PATIENCE_NANOS - BUSY_NANOS;
     }

@@ -23,6 +23,8 @@ final class Entry implements BooleanSupplier {
         INSIDE
     }
 
+    private final Causality causality;
+    private final Monitors monitors;
     final Strand strand;
     final Cell cell;
     private final boolean locks;
@@ -33,7 +35,9 @@ final class Entry implements BooleanSupplier {
     /** The thread has become the cell's maker, and must load or construct the body before it goes on. */
     boolean makesBody;
 
-    Entry(Strand strand, Cell cell, boolean locks, boolean makesFrame) {
+    Entry(Causality causality, Monitors monitors, Strand strand, Cell cell, boolean locks, boolean makesFrame) {
+        this.causality = causality;
+        this.monitors = monitors;
         this.strand = strand;
         this.cell = cell;
         this.locks = locks;
@@ -47,8 +51,8 @@ final class Entry implements BooleanSupplier {
 
     @Override
     public boolean getAsBoolean() {
-        Site site = strand.site;
-        if (stage != Stage.MONITOR && !site.causality.meet(strand, cell)) {
+
+        if (stage != Stage.MONITOR && !causality.meet(strand, cell)) {
             return false;
         }
         if (stage == Stage.BODY) {
@@ -58,7 +62,7 @@ final class Entry implements BooleanSupplier {
             stage = locks ? Stage.MONITOR : Stage.FRAME;
         }
         if (stage == Stage.MONITOR) {
-            if (!site.monitors.hold(strand, cell)) {
+            if (!monitors.hold(strand, cell)) {
                 return false;
             }
             stage = UnlockedWrites.mayHaveCalls(strand, cell) ? Stage.SAVE : Stage.FRAME;

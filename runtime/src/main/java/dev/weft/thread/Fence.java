@@ -26,17 +26,21 @@ final class Fence implements Echo.Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
 
     private final Site site;
+    private final Strands strands;
+    private final Interrupts interrupts;
     private final DeadWatch dead;
     private final Casualties casualties;
 
     /** An eviction can bring tens of thousands of notices at once. */
     private final Slices<Runnable> notices;
 
-    Fence(Site site) {
+    Fence(Site site, Strands strands, Interrupts interrupts, Rollbacks rollbacks, Origin origin, Loans loans) {
         this.site = site;
-        casualties = new Casualties(site, this);
-        dead = new DeadWatch(site, casualties);
-        notices = new Slices<>(site, Runnable::run, () -> {});
+        this.strands = strands;
+        this.interrupts = interrupts;
+        casualties = new Casualties(site, strands, this);
+        dead = new DeadWatch(site, strands, rollbacks, origin, loans, casualties);
+        notices = new Slices<>(site.loop, Runnable::run, () -> {});
     }
 
     /** Gives up on the thread. */
@@ -72,7 +76,7 @@ final class Fence implements Echo.Cluster {
             strand.death = death;
             LOG.debug("thread {} failed: {}", strand.id, reason);
             echo.begin(strand.footprint, callees(strand));
-            site.interrupts.arrived(strand);
+            interrupts.arrived(strand);
             strand.wake();
             dead.add(strand, death);
         }
@@ -92,7 +96,7 @@ final class Fence implements Echo.Cluster {
 
     void told(long from, Dead notice) {
         notices.add(() -> {
-            Strand strand = site.strands.get(notice.thread());
+            Strand strand = strands.get(notice.thread());
             if (strand == null) {
                 Echo.answerAtOnce(this, from, notice.thread(), notice.answer());
             } else {
@@ -105,7 +109,7 @@ final class Fence implements Echo.Cluster {
     }
 
     void confirmed(long from, Stopped answer) {
-        Strand strand = site.strands.get(answer.thread());
+        Strand strand = strands.get(answer.thread());
         if (strand != null && strand.death != null && strand.death.echo.answered(from, answer)) {
             dead.reviewSoon(strand);
         }
@@ -113,7 +117,7 @@ final class Fence implements Echo.Cluster {
 
     void viewChanged(View view) {
         view.condemned().forEach((thread, reason) -> {
-            Strand strand = site.strands.get(thread);
+            Strand strand = strands.get(thread);
             if (strand != null) {
                 kill(strand, reason);
             }
@@ -146,7 +150,7 @@ final class Fence implements Echo.Cluster {
 
     /** The member's locks may have moved already, so its threads get no grace inside them. */
     void expelled(String reason) {
-        for (Strand strand : List.copyOf(site.strands.values())) {
+        for (Strand strand : List.copyOf(strands.values())) {
             die(strand, reason).skipHandlers = true;
             dead.reviewSoon(strand);
         }

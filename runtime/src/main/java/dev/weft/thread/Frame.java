@@ -13,6 +13,18 @@ import org.jspecify.annotations.Nullable;
  * mask: bit i is field i, and fields past 62 share bit 63. Only the frame's own thread writes the marks.
  */
 public final class Frame {
+    /** Hears, on a frame's own thread, of changes that the frame's code is about to make. */
+    interface Observer {
+        /** The frame is about to make its first mark, and another thread may hold the monitor. */
+        void beginBesideHolder(Frame frame);
+
+        void changing(Frame frame, @Nullable Object target);
+
+        void assigning(Frame frame, long field, @Nullable Object value);
+
+        void assigningUnseen(Frame frame, long fields);
+    }
+
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
@@ -187,14 +199,14 @@ public final class Frame {
     /** A frame needs no watch until its first mark, and one that only passes through or takes the monitor never does. */
     private void watchIfBesideHolder() {
         if (isBesideHolder() && log == null && touched() == 0 && !isInHold()) {
-            strand.site.saves.watches.beginBesideHolder(this);
+            strand.upcalls.observer().beginBesideHolder(this);
         }
     }
 
     /** The frame's code changes the object, which may be a part of the state. Null stands for one that is not known. */
     public void changing(@Nullable Object target) {
         if (strand != null) {
-            strand.site.saves.watches.changing(this, target);
+            strand.upcalls.observer().changing(this, target);
         }
     }
 
@@ -202,7 +214,7 @@ public final class Frame {
     public void assigning(long field, @Nullable Object value) {
         if (strand != null) {
             watchIfBesideHolder();
-            strand.site.saves.watches.assigning(this, field, value);
+            strand.upcalls.observer().assigning(this, field, value);
         }
     }
 
@@ -211,7 +223,7 @@ public final class Frame {
         read |= fields;
         if (strand != null) {
             watchIfBesideHolder();
-            strand.site.saves.watches.assigningUnseen(this, fields);
+            strand.upcalls.observer().assigningUnseen(this, fields);
         }
         written |= fields;
     }
@@ -225,7 +237,7 @@ public final class Frame {
         Updates.Update ended = Objects.requireNonNull(update);
         update = ended.outer();
         if (!completed && isDead()) {
-            strand.site.saves.updates.brokenOff(this, ended);
+            strand.upcalls.updateBrokenOff(this, ended);
         }
     }
 

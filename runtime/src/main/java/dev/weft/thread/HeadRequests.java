@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.link.Links.Lane;
 import dev.weft.loop.Loop;
-import dev.weft.model.ThreadId;
 import dev.weft.thread.JavaThreads.Status;
 import dev.weft.thread.Message.HeadStatus;
 import dev.weft.thread.Message.ToHead;
@@ -38,12 +37,12 @@ final class HeadRequests {
     private final long self;
     private final Loop loop;
     private final Messenger messenger;
-    private final Map<ThreadId, Strand> strands;
+    private final Strands strands;
     private final Map<Long, Question> open = new HashMap<>();
     private final Map<Strand, Kept> kept = new HashMap<>();
     private long lastNumber;
 
-    HeadRequests(long self, Loop loop, Messenger messenger, Map<ThreadId, Strand> strands) {
+    HeadRequests(long self, Loop loop, Messenger messenger, Strands strands) {
         this.self = self;
         this.loop = loop;
         this.messenger = messenger;

@@ -28,6 +28,8 @@ final class Heartbeats {
     private static final long LONG_TRANSFER_BYTES = 1 << 20;
 
     private final Site site;
+    private final Strands strands;
+    private final Cells cells;
     private final Pulse pulse;
     private final Deadlines deadlines;
     private final Outages outages = new Outages();
@@ -41,11 +43,13 @@ final class Heartbeats {
 
     private long nextScanNanos;
 
-    Heartbeats(Site site, Pulse pulse, Deadlines deadlines) {
+    Heartbeats(Site site, Strands strands, Cells cells, Pulse pulse, Deadlines deadlines) {
         this.site = site;
+        this.strands = strands;
+        this.cells = cells;
         this.pulse = pulse;
         this.deadlines = deadlines;
-        scan = new Slices<>(site, this::examine, this::flush);
+        scan = new Slices<>(site.loop, this::examine, this::flush);
         nextScanNanos = site.loop.nanoTime();
         viewChanged();
     }
@@ -117,7 +121,7 @@ final class Heartbeats {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
             transfers.values().removeIf((long to) -> site.links.backlog(to, Links.Lane.THREADS) <= LONG_TRANSFER_BYTES);
             transfers.keySet().forEach(this::headsOf);
-            scan.run(site.strands.values());
+            scan.run(strands.values());
         } else {
             flush();
         }
@@ -157,7 +161,7 @@ final class Heartbeats {
         Ref target = strand.latestTarget;
         return lasted
                 && !waitsForCluster(strand, now)
-                && !isHeldUp(target == null ? null : site.cells.get(target), now)
+                && !isHeldUp(target == null ? null : cells.get(target), now)
                 && !isHeldUp(strand.frame == null ? null : strand.frame.cell, now);
     }
 

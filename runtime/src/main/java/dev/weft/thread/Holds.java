@@ -7,12 +7,16 @@ import java.util.Objects;
 
 /** A thread's side of a {@code synchronized} block: counts re-entries, and asks {@link Monitors} on the owner for the rest. */
 final class Holds {
-    private final ThreadRuntime runtime;
     private final Loop loop;
+    private final Calls calls;
+    private final Monitors monitors;
+    private final UnlockedWrites unlocked;
 
-    Holds(ThreadRuntime runtime, Loop loop) {
-        this.runtime = runtime;
+    Holds(Loop loop, Calls calls, Monitors monitors, UnlockedWrites unlocked) {
         this.loop = loop;
+        this.calls = calls;
+        this.monitors = monitors;
+        this.unlocked = unlocked;
     }
 
     void enter(Strand strand, Ref ref) {
@@ -26,12 +30,12 @@ final class Holds {
         }
         if (strand.innermost(ref) != null) {
             Frame frame = Objects.requireNonNull(strand.frame);
-            strand.site.saves.unlocked.enterOwn(frame);
+            enterOwn(frame);
             Meters.entered(frame);
             return;
         }
         try {
-            runtime.perform(strand, Op.ENTER, ref, Reply.EMPTY);
+            calls.perform(strand, Op.ENTER, ref, Reply.EMPTY);
         } catch (ThreadFailedError e) {
             try (var _ = loop.lock()) {
                 strand.popHold(ref); // it may have died with the monitor, waiting to go on; no exit will follow
@@ -39,7 +43,17 @@ final class Holds {
             throw e;
         }
         if (strand.holder(ref) != strand.site.self) {
-            strand.remoteHolds = new RemoteHold(ref, strand);
+            strand.remoteHolds = new RemoteHold(calls, ref, strand);
+        }
+    }
+
+    /** Takes the monitor of the frame's own object. A refused release must not undo what the frame wrote before. */
+    private void enterOwn(Frame frame) {
+        try {
+            unlocked.calling(frame.strand);
+            monitors.enter(frame.strand, frame.cell);
+        } finally {
+            unlocked.resumed(frame.strand);
         }
     }
 
@@ -58,15 +72,15 @@ final class Holds {
         Cell own = strand.innermost(ref);
         if (own != null) {
             try {
-                strand.site.monitors.exit(strand, own);
+                monitors.exit(strand, own);
             } finally {
-                strand.site.saves.unlocked.released(strand);
+                unlocked.released(strand);
                 strand.resume();
             }
             return;
         }
         try {
-            strand.site.saves.unlocked.calling(strand);
+            unlocked.calling(strand);
         } finally {
             exitElsewhere(strand, ref); // even if that save is refused
         }
@@ -75,7 +89,7 @@ final class Holds {
     private void exitElsewhere(Strand strand, Ref ref) {
         TaskGroup.State outcome = TaskGroup.State.UNDONE;
         try {
-            runtime.perform(strand, Op.EXIT, ref, Reply.EMPTY);
+            calls.perform(strand, Op.EXIT, ref, Reply.EMPTY);
             outcome = TaskGroup.State.RELEASED;
         } finally {
             RemoteHold.end(strand, ref, outcome, true);
@@ -89,11 +103,11 @@ final class Holds {
     Reply use(Strand strand, Op op, Ref ref, byte[] payload) {
         requireHold(strand, ref);
         if (op != Op.WAIT || strand.remoteHolds == null) {
-            return runtime.perform(strand, op, ref, payload);
+            return calls.perform(strand, op, ref, payload);
         }
         TaskGroup.State outcome = TaskGroup.State.UNDONE;
         try {
-            Reply interrupted = runtime.perform(strand, op, ref, payload);
+            Reply interrupted = calls.perform(strand, op, ref, payload);
             // An interrupt that came first has kept it from releasing. The owner tells by the token.
             outcome = interrupted.yes() ? TaskGroup.State.OPEN : TaskGroup.State.RELEASED;
             return interrupted;

@@ -81,7 +81,7 @@ final class Interrupts {
     private final long self;
     private final Loop loop;
     private final Messenger messenger;
-    private final Map<ThreadId, Strand> strands;
+    private final Strands strands;
     private final Runnable onRaise;
     private final Trackers trackers;
     private final SearchPolicy policy;
@@ -96,7 +96,7 @@ final class Interrupts {
     private View view;
     private long lastNumber;
 
-    Interrupts(long self, View view, Loop loop, Messenger messenger, Map<ThreadId, Strand> strands, Runnable onRaise) {
+    Interrupts(long self, View view, Loop loop, Messenger messenger, Strands strands, Runnable onRaise) {
         this.self = self;
         this.view = view;
         this.loop = loop;

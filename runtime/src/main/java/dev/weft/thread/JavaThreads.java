@@ -44,7 +44,7 @@ public final class JavaThreads {
             if (strand.thread != thread || strand.death != null || !thread.isAlive()) {
                 return null;
             }
-            status = strand.site.interrupts.requests.ask(strand);
+            status = Wiring.of(strand).interrupts.requests.ask(strand);
         }
         return status.join();
     }
@@ -66,7 +66,7 @@ public final class JavaThreads {
                 return;
             }
             Loop.Timer limit = strand.site.loop.schedule(HeadRequests.ANSWER_NANOS, () -> over.complete(null));
-            var _ = strand.site.interrupts.follow(strand).whenComplete((_, _) -> {
+            var _ = Wiring.of(strand).interrupts.follow(strand).whenComplete((_, _) -> {
                 limit.cancel();
                 over.complete(null);
             });
@@ -84,7 +84,7 @@ public final class JavaThreads {
             if (strand.head || strand.thread != thread || strand.death != null) {
                 givePermit(thread);
             } else {
-                strand.site.interrupts.requests.receive(ToHead.unpark(strand.id));
+                Wiring.of(strand).interrupts.requests.receive(ToHead.unpark(strand.id));
             }
         }
     }

@@ -19,11 +19,13 @@ final class Joins {
     record Query(long number, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}
 
     private final Site site;
+    private final Strands strands;
     private final Map<Long, Query> open = new LinkedHashMap<>();
     private long lastNumber;
 
-    Joins(Site site) {
+    Joins(Site site, Strands strands) {
         this.site = site;
+        this.strands = strands;
     }
 
     Query ask(ThreadId thread, boolean probe) {
@@ -65,8 +67,8 @@ final class Joins {
         if (strand.watch == null) {
             strand.watch = ask(strand.id, false);
             var _ = strand.watch.reply.thenRun(() -> {
-                if (strand.pins > 0 && site.strands.get(strand.id) == strand) {
-                    site.fence.kill(strand, "it ended or failed while it held a lock on " + site.nameOf(site.self));
+                if (strand.pins > 0 && strands.get(strand.id) == strand) {
+                    strand.kill("it ended or failed while it held a lock on " + site.nameOf(site.self));
                 }
             });
         }

@@ -482,11 +482,11 @@ final class Ledger {
         if (vigil.strand.vigil != vigil || vigil.strand.death != null) {
             return true;
         }
-        site.heartbeats.waitsFor(vigil.strand, shard);
+        vigil.strand.waitsFor(shard);
         if (now - vigil.sinceNanos > Limits.PATIENCE_NANOS) {
             long primary = site.view().shards().primary(shard);
             String where = primary == 0 ? "shard " + shard : site.nameOf(primary);
-            site.fence.kill(vigil.strand, "a write on " + where + " that it depends on is not saved after 4 s");
+            vigil.strand.kill("a write on " + where + " that it depends on is not saved after 4 s");
         }
         return vigil.strand.death != null;
     }

@@ -65,6 +65,22 @@ final class Loans {
             this.cell = cell;
             this.giveBack = giveBack;
         }
+
+        /** A step: done once the primary has taken the writes. */
+        boolean isStamped(Strand strand) {
+            if (stamp != 0) {
+                return true;
+            }
+            long waited = strand.site.loop.nanoTime() - madeNanos;
+            strand.waitsFor(cell.shard);
+            if (waited > Limits.PATIENCE_NANOS) {
+                strand.kill(cell.ref + " cannot be saved: too few of its copies take writes");
+                strand.checkAlive();
+            }
+            strand.stall();
+            waiters.add(strand);
+            return false;
+        }
     }
 
     /** A claim that no primary has taken yet. None can before {@code fence} is stable. */
@@ -82,6 +98,10 @@ final class Loans {
     private record Loan(int shard, int generation, long borrower, int term) {}
 
     private final Site site;
+    private final Cells cells;
+    private final Causality causality;
+    private final ShardWriter writer;
+    private final Runnable reportToBarrier;
     private final Map<Ref, Loan> lent = new HashMap<>();
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private final Map<Integer, Claim> claims = new TreeMap<>();
@@ -91,8 +111,12 @@ final class Loans {
     private long lastRequest;
     private boolean retryDue;
 
-    Loans(Site site) {
+    Loans(Site site, Cells cells, Causality causality, ShardWriter writer, Runnable reportToBarrier) {
         this.site = site;
+        this.cells = cells;
+        this.causality = causality;
+        this.writer = writer;
+        this.reportToBarrier = reportToBarrier;
     }
 
     /** Who has an object of a shard that this node serves, or 0 if it is not on loan. */
@@ -103,7 +127,7 @@ final class Loans {
 
     /** The note for the next primary: every object of the shard that is in use, here or on an earlier primary. */
     byte[] handOver(int shard) {
-        site.cells.handOver(shard);
+        cells.handOver(shard);
         Out note = borrowed(shard);
         lent.forEach((ref, loan) -> {
             if (loan.shard == shard) {
@@ -117,7 +141,7 @@ final class Loans {
 
     private Out borrowed(int shard) {
         Out note = new Out();
-        for (Cell cell : site.cells.of(shard)) {
+        for (Cell cell : cells.of(shard)) {
             if (cell.borrowed) {
                 cell.ref.write(note);
                 note.varint(site.self).varint(cell.term);
@@ -172,7 +196,7 @@ final class Loans {
         }
         if (answer.taken()) {
             claims.remove(answer.shard());
-            site.fence.report();
+            reportToBarrier.run();
         }
         claim.sentTo = 0;
         retrySoon();
@@ -188,7 +212,7 @@ final class Loans {
         Request request = new Request(++lastRequest, cell, false, site.loop.nanoTime());
         request.value = cell.history;
         cell.unstamped = request;
-        site.cells.use(cell);
+        cells.use(cell);
         if (last == null) {
             post(request);
         } else {
@@ -208,30 +232,14 @@ final class Loans {
         }
         strand.block(() -> {
             if (cell.discarded) {
-                site.fence.kill(strand, "the service of " + cell.ref + " was broken off as it left");
+                strand.kill("the service of " + cell.ref + " was broken off as it left");
             }
             strand.checkAlive();
-            if (request != null && isStamped(strand, request)) {
+            if (request != null && request.isStamped(strand)) {
                 strand.deps = strand.deps.union(Deps.of(cell.shard, request.stamp));
             }
             return request == null || request.stamp != 0;
         });
-    }
-
-    /** A step: done once the primary has taken the writes. */
-    boolean isStamped(Strand strand, Request request) {
-        if (request.stamp != 0) {
-            return true;
-        }
-        long waited = site.loop.nanoTime() - request.madeNanos;
-        site.heartbeats.waitsFor(strand, request.cell.shard);
-        if (waited > Limits.PATIENCE_NANOS) {
-            site.fence.kill(strand, request.cell.ref + " cannot be saved: too few of its copies take writes");
-            strand.checkAlive();
-        }
-        site.stall(strand);
-        request.waiters.add(strand);
-        return false;
     }
 
     void giveBack(Cell cell) {
@@ -266,8 +274,8 @@ final class Loans {
                     lent.remove(write.ref());
                     site.wakeStalled();
                 }
-            } else if (current && site.takesWrites(shard)) {
-                stamp = site.write(shard, write.ref(), write.value());
+            } else if (current && writer.takesWrites(shard)) {
+                stamp = writer.write(shard, write.ref(), write.value());
             }
         }
         site.send(from, new LoanWritten(write.request(), stamp));
@@ -289,14 +297,14 @@ final class Loans {
             return;
         }
         Cell cell = request.cell;
-        site.causality.saw(cell, request.stamp);
+        causality.saw(cell, request.stamp);
         request.waiters.forEach(Strand::wake);
         if (request.next == null) {
             cell.unstamped = null;
         } else {
             post(request.next);
         }
-        site.cells.leave(cell);
+        cells.leave(cell);
     }
 
     private void retrySoon() {
@@ -346,9 +354,7 @@ final class Loans {
 
     /** Whether any object is away from the primary of its shard, as far as this node is concerned. */
     boolean isBorrowing() {
-        return !requests.isEmpty()
-                || !claims.isEmpty()
-                || site.cells.all().stream().anyMatch(cell -> cell.borrowed);
+        return !requests.isEmpty() || !claims.isEmpty() || cells.all().stream().anyMatch(cell -> cell.borrowed);
     }
 
     private int generation(int shard) {

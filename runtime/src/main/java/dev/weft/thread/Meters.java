@@ -17,6 +17,9 @@ final class Meters {
     private static final int HOTTEST = 10;
 
     private final Site site;
+    private final Strands strands;
+    private final Cells cells;
+    private final QueueReports queueReports;
     private final Histogram callTimes = new Histogram();
     private final Histogram threadTimes = new Histogram();
     private final Histogram queueTimes = new Histogram();
@@ -32,8 +35,11 @@ final class Meters {
     private long savesWithHolder;
     private int untilSample = 1;
 
-    Meters(Site site) {
+    Meters(Site site, Strands strands, Cells cells, QueueReports queueReports) {
         this.site = site;
+        this.strands = strands;
+        this.cells = cells;
+        this.queueReports = queueReports;
         called = new Tally(site.loop.nanoTime());
         contended = new Tally(site.loop.nanoTime());
     }
@@ -88,7 +94,7 @@ final class Meters {
         long nanos = site.loop.nanoTime() - strand.awaitingSinceNanos;
         queueTimes.add(nanos);
         strand.queuedNanos = nanos;
-        site.queueReports.waited(strand.id, nanos);
+        queueReports.waited(strand.id, nanos);
     }
 
     void started() {
@@ -137,8 +143,8 @@ final class Meters {
             case THREADS_ENDED -> ended;
             case THREADS_FAILED -> failed;
             case INTERRUPTS -> interrupts;
-            case THREADS_PRESENT -> site.strands.size();
-            case OBJECTS_IN_HEAP -> site.cells.all().size();
+            case THREADS_PRESENT -> strands.size();
+            case OBJECTS_IN_HEAP -> cells.all().size();
             case UNRELEASED_SAVES -> savesWithHolder;
             case LEASED -> site.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();

@@ -2,9 +2,13 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +19,40 @@ import org.jspecify.annotations.Nullable;
  */
 final class Monitors {
     private final Site site;
+    private final Cells cells;
+    private final Causality causality;
+    private final Saves saves;
+    private final UnlockedWrites unlocked;
+    private final Meters meters;
+    private final Predicate<Ref> heldByStuckThread;
+
+    /** Monitors that dead waiters regained only to run their handlers. */
+    private final Map<Strand, Cell> regained = new HashMap<>();
+
     private long tokens;
 
-    Monitors(Site site) {
+    Monitors(
+            Site site,
+            Cells cells,
+            Causality causality,
+            Saves saves,
+            UnlockedWrites unlocked,
+            Meters meters,
+            Predicate<Ref> heldByStuckThread) {
         this.site = site;
+        this.cells = cells;
+        this.causality = causality;
+        this.saves = saves;
+        this.unlocked = unlocked;
+        this.meters = meters;
+        this.heldByStuckThread = heldByStuckThread;
     }
 
     /** The outermost entry. Queueing ignores interrupts, as in one process. */
     void enter(Strand strand, Cell cell) {
         try {
             strand.await(() -> hold(strand, cell));
-            site.saves.unlocked.holding(strand, cell);
+            unlocked.holding(strand, cell);
         } catch (Error e) {
             giveUp(strand, cell);
             throw e;
@@ -42,7 +69,7 @@ final class Monitors {
 
     /** A step: done once the strand is the holder, and may run. */
     boolean hold(Strand strand, Cell cell) {
-        if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
+        if (!take(strand, cell) || !causality.meet(strand, cell)) {
             return false;
         }
         strand.footprint.push(site.self, strand.nameOf(cell));
@@ -52,7 +79,7 @@ final class Monitors {
     /** A step: done once the strand is the holder. */
     boolean take(Strand strand, Cell cell) {
         if (cell.holder == null) {
-            if (site.fence.isStuckIn(cell.ref)) {
+            if (heldByStuckThread.test(cell.ref)) {
                 site.retryLater(strand); // held on an earlier owner, by a thread that may still run
                 return false;
             }
@@ -60,7 +87,7 @@ final class Monitors {
         } else if (cell.holder != strand && strand.awaited == null) {
             strand.awaited = cell;
             cell.queue.add(strand);
-            site.meters.contends(strand, cell);
+            meters.contends(strand, cell);
         }
         return cell.holder == strand;
     }
@@ -68,7 +95,7 @@ final class Monitors {
     /** The outermost exit. The monitor is left even if the state cannot be saved. */
     void exit(Strand strand, Cell cell) {
         try {
-            site.saves.release(strand, cell);
+            saves.release(strand, cell);
         } finally {
             try (var _ = site.loop.lock()) {
                 strand.footprint.pop(strand.nameOf(cell));
@@ -92,11 +119,11 @@ final class Monitors {
                 return true;
             }
         }
-        site.saves.release(strand, cell);
+        saves.release(strand, cell);
         Wait wait = new Wait(strand, cell, nanos);
         try {
             strand.await(wait::step);
-            site.saves.unlocked.holding(strand, cell);
+            unlocked.holding(strand, cell);
         } catch (ThreadFailedError e) {
             regainToUnwind(strand, cell, wait.begun);
             throw e;
@@ -135,7 +162,7 @@ final class Monitors {
                 free(strand, cell);
                 cell.waiters.add(strand);
                 strand.waitsWithLimit = nanos > 0;
-                site.meters.awaits(strand);
+                meters.awaits(strand);
                 strand.awaited = cell;
                 if (nanos > 0) {
                     timer = site.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
@@ -152,7 +179,7 @@ final class Monitors {
                 cell.waiters.remove(strand);
                 strand.awaited = null;
             }
-            if (!take(strand, cell) || !site.causality.meet(strand, cell)) {
+            if (!take(strand, cell) || !causality.meet(strand, cell)) {
                 return false;
             }
             if (interrupted) {
@@ -176,7 +203,7 @@ final class Monitors {
         }
         strand.block(() -> {
             if (!cell.discarded && site.expelled() == null && take(strand, cell)) {
-                site.rollbacks.freeWhenStopped(strand, cell);
+                regained.put(strand, cell);
                 return true;
             }
             if (!cell.discarded && !strand.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {
@@ -186,6 +213,12 @@ final class Monitors {
             death.skipHandlers = true;
             return true;
         });
+    }
+
+    /** The monitor that a dead waiter regained for its handlers, if any. It is free to go once they have run. */
+    @Nullable
+    Cell takeRegained(Strand strand) {
+        return regained.remove(strand);
     }
 
     /** Takes a strand that has failed out of line. It has run no code under this hold, so it may give that up at once. */
@@ -212,7 +245,7 @@ final class Monitors {
                 grant(waiter, cell);
             } else {
                 cell.queue.add(waiter);
-                site.meters.awaits(waiter);
+                meters.awaits(waiter);
             }
             if (!all) {
                 break;
@@ -252,11 +285,11 @@ final class Monitors {
         Strand next = cell.queue.poll();
         cell.holderQueued = !cell.queue.isEmpty();
         if (next != null) {
-            site.meters.dequeued(next);
+            meters.dequeued(next);
             next.contended += cell.holderQueued ? 1 : 0;
             grant(next, cell);
         }
-        site.cells.leave(cell);
+        cells.leave(cell);
     }
 
     /** Moves a dead strand's hold, with its unsaved writes, to the thread that will undo them. */
@@ -267,7 +300,7 @@ final class Monitors {
     }
 
     private void grant(Strand strand, Cell cell) {
-        site.cells.use(cell);
+        cells.use(cell);
         link(strand, cell);
         cell.holderNotified = strand.notified;
         strand.notified = false;

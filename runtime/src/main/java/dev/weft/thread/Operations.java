@@ -10,34 +10,68 @@ final class Operations {
     private static final long DELETE_WAIT_NANOS = 2_000 * Limits.MILLI;
 
     private final Site site;
+    private final Application app;
+    private final Strands strands;
+    private final Cells cells;
+    private final Loans loans;
+    private final Causality causality;
+    private final Monitors monitors;
+    private final Saves saves;
+    private final UnlockedWrites unlocked;
+    private final Rollbacks rollbacks;
+    private final ShardOperations shardOperations;
+    private final Meters meters;
 
-    Operations(Site site) {
+    Operations(
+            Site site,
+            Application app,
+            Strands strands,
+            Cells cells,
+            Loans loans,
+            Causality causality,
+            Monitors monitors,
+            Saves saves,
+            UnlockedWrites unlocked,
+            Rollbacks rollbacks,
+            ShardOperations shardOperations,
+            Meters meters) {
         this.site = site;
+        this.app = app;
+        this.strands = strands;
+        this.cells = cells;
+        this.loans = loans;
+        this.causality = causality;
+        this.monitors = monitors;
+        this.saves = saves;
+        this.unlocked = unlocked;
+        this.rollbacks = rollbacks;
+        this.shardOperations = shardOperations;
+        this.meters = meters;
     }
 
     Reply run(Strand strand, Op op, Route route, byte[] payload) {
         Cell cell = route.cell;
         if (cell == null) {
-            return site.shardOperations.run(strand, op, route, payload);
+            return shardOperations.run(strand, op, route, payload);
         }
         try {
             return switch (op) {
                 case INVOKE -> Reply.done(invoke(strand, cell, route, payload));
                 case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, route, RemoteHold.Request.read(payload)));
                 case ENTER -> {
-                    pass(new Entry(strand, cell, true, false));
+                    pass(new Entry(causality, monitors, strand, cell, true, false));
                     yield Reply.DONE;
                 }
                 case EXIT -> {
-                    site.monitors.exit(strand, cell);
+                    monitors.exit(strand, cell);
                     yield Reply.DONE;
                 }
-                case WAIT -> Reply.of(site.monitors.await(strand, cell, new In(payload).varint()));
+                case WAIT -> Reply.of(monitors.await(strand, cell, new In(payload).varint()));
                 case NOTIFY, NOTIFY_ALL -> {
-                    strand.await(() -> site.monitors.signal(cell, op == Op.NOTIFY_ALL));
+                    strand.await(() -> monitors.signal(cell, op == Op.NOTIFY_ALL));
                     yield Reply.DONE;
                 }
-                case TOKEN -> Reply.of(Reply.Kind.DONE, site.monitors.token(strand, cell));
+                case TOKEN -> Reply.of(Reply.Kind.DONE, monitors.token(strand, cell));
                 case EXISTS -> Reply.of(exists(strand, cell));
                 case DELETE -> Reply.of(delete(strand, cell));
                 default -> throw new IllegalArgumentException(op + " is for a shard");
@@ -49,36 +83,41 @@ final class Operations {
 
     private void finish(Strand strand, Cell cell, Route route) {
         try {
-            site.loans.awaitStamp(strand, cell);
+            loans.awaitStamp(strand, cell);
         } finally {
             try (var _ = site.loop.lock()) {
-                site.meters.served(strand, route.frame, route.sinceNanos);
-                site.cells.leave(cell);
+                meters.served(strand, route.frame, route.sinceNanos);
+                cells.leave(cell);
             }
         }
     }
 
     private byte[] invoke(Strand strand, Cell cell, Route route, byte[] request) {
         try {
-            Entry entry =
-                    new Entry(strand, cell, site.app.isSynchronized(cell.ref, request) && cell.holder != strand, true);
+            Entry entry = new Entry(
+                    causality,
+                    monitors,
+                    strand,
+                    cell,
+                    app.isSynchronized(cell.ref, request) && cell.holder != strand,
+                    true);
             try {
                 Frame frame = begin(entry);
                 route.frame = frame;
                 Meters.entered(frame);
                 byte[] reply;
                 try {
-                    reply = site.app.invoke(frame, request);
+                    reply = app.invoke(frame, request);
                 } finally {
                     end(frame);
                 }
                 if (frame.resultRefused && entry.holds()) {
-                    site.saves.refuse(strand, cell);
+                    saves.refuse(strand, cell);
                 }
                 return reply;
             } finally {
                 if (entry.holds()) {
-                    site.monitors.exit(strand, cell);
+                    monitors.exit(strand, cell);
                 }
             }
         } catch (RuntimeException | Error e) {
@@ -90,7 +129,7 @@ final class Operations {
     private byte[] invokeInHold(Strand strand, Cell cell, Route route, RemoteHold.Request request) {
         List<TaskGroup> groups;
         try (var _ = site.loop.lock()) {
-            groups = request.groups(cell, site.strands.get(request.holder()));
+            groups = request.groups(cell, strands.get(request.holder()));
         }
         if (groups == null) {
             return Reply.EMPTY;
@@ -106,14 +145,18 @@ final class Operations {
     private byte[] failure(Strand strand, Throwable thrown) {
         OutOfMemory.inRuntime(thrown);
         strand.checkAlive();
-        return site.app.failure(thrown instanceof Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
+        return app.failure(thrown instanceof Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
     }
 
-    /** Makes a new frame, which the thread must {@link #end}. */
-    Frame begin(Entry entry) {
+    /** Makes a new frame without the monitor, which the thread must {@link #end}. */
+    Frame begin(Strand strand, Cell cell) {
+        return begin(new Entry(causality, monitors, strand, cell, false, true));
+    }
+
+    private Frame begin(Entry entry) {
         pass(entry);
         Frame frame = Objects.requireNonNull(entry.strand.frame);
-        site.saves.unlocked.entered(frame);
+        unlocked.entered(frame);
         return frame;
     }
 
@@ -122,12 +165,12 @@ final class Operations {
             try {
                 entry.strand.await(entry);
                 if (entry.stage == Entry.Stage.SAVE) {
-                    site.saves.unlocked.holding(entry.strand, entry.cell);
+                    unlocked.holding(entry.strand, entry.cell);
                     entry.stage = Entry.Stage.FRAME;
                 }
             } catch (Error e) {
                 if (entry.stage == Entry.Stage.MONITOR || entry.stage == Entry.Stage.SAVE) {
-                    site.monitors.giveUp(entry.strand, entry.cell);
+                    monitors.giveUp(entry.strand, entry.cell);
                 }
                 throw e;
             }
@@ -141,7 +184,7 @@ final class Operations {
     /** Saves what the frame wrote without the monitor, and leaves it. */
     void end(Frame frame) {
         try {
-            site.saves.unlocked.returning(frame);
+            unlocked.returning(frame);
         } finally {
             leave(frame);
         }
@@ -150,17 +193,17 @@ final class Operations {
     private void leave(Frame frame) {
         Cell cell = frame.cell;
         Strand strand = frame.strand;
-        boolean mustStay = frame.body != null && site.app.mustStay(frame.body);
+        boolean mustStay = frame.body != null && app.mustStay(frame.body);
         try (var _ = site.loop.lock()) {
             if (frame.body == cell.body) {
                 cell.mustStay = mustStay;
                 if (mustStay && strand.pins > 0) {
-                    site.cells.pin(strand, cell);
+                    cells.pin(strand, cell);
                 }
                 if (frame.isInHold()) {
                     cell.heldTouched |= cell.holder == null ? 0 : frame.touched();
                 } else if (strand.death != null && frame.touched() != 0) {
-                    site.rollbacks.stain(strand, cell, frame.touched());
+                    rollbacks.stain(strand, cell, frame.touched());
                 }
             }
             // Others may read what a dead thread has written until it is undone.
@@ -205,7 +248,7 @@ final class Operations {
         strand.filling = cell;
         strand.loading = true;
         try {
-            return site.app.load(cell.ref, state, body -> cell.body = body);
+            return app.load(cell.ref, state, body -> cell.body = body);
         } finally {
             strand.filling = outer;
             strand.loading = wasLoading;
@@ -213,7 +256,7 @@ final class Operations {
     }
 
     private Object construct(Strand strand, Cell cell) {
-        site.app.initialise(cell.ref);
+        app.initialise(cell.ref);
         Frame frame;
         try (var _ = site.loop.lock()) {
             frame = cell.push(strand);
@@ -221,12 +264,12 @@ final class Operations {
         try {
             Object body;
             try {
-                body = site.app.construct(frame);
+                body = app.construct(frame);
             } catch (Throwable e) {
                 throw new Thrown(e);
             }
             frame.bind(body);
-            site.saves.create(strand, cell);
+            saves.create(strand, cell);
             return body;
         } finally {
             frame.markSaved();
@@ -238,7 +281,7 @@ final class Operations {
         boolean[] exists = {false};
         strand.await(() -> {
             exists[0] = cell.history != null;
-            return site.causality.meet(strand, cell);
+            return causality.meet(strand, cell);
         });
         return exists[0];
     }
@@ -247,7 +290,7 @@ final class Operations {
     private boolean delete(Strand strand, Cell cell) {
         boolean entered = cell.holder != strand;
         if (entered) {
-            site.monitors.enter(strand, cell);
+            monitors.enter(strand, cell);
         }
         try {
             long deadline = site.loop.nanoTime() + DELETE_WAIT_NANOS;
@@ -263,7 +306,7 @@ final class Operations {
                 return strand.wakeAt(site.loop.nanoTime() + Limits.MILLI);
             });
             try {
-                return site.saves.delete(strand, cell);
+                return saves.delete(strand, cell);
             } finally {
                 try (var _ = site.loop.lock()) {
                     cell.maker = null;
@@ -272,7 +315,7 @@ final class Operations {
             }
         } finally {
             if (entered) {
-                site.monitors.exit(strand, cell);
+                monitors.exit(strand, cell);
             }
         }
     }

@@ -18,6 +18,9 @@ final class Origin {
     final StartQueue waiting;
 
     private final Site site;
+    private final Strands strands;
+    private final Cells cells;
+    private final Meters meters;
     private final Obituaries obituaries = new Obituaries();
     private final List<Strand> ordinary = new ArrayList<>();
     private @Nullable Function<Threads.Outcome, byte[]> encoder;
@@ -27,9 +30,12 @@ final class Origin {
     private final Admission admission;
     private final long joinedNanos;
 
-    Origin(Site site) {
+    Origin(Site site, Strands strands, Cells cells, Meters meters) {
         this.site = site;
-        this.waiting = new StartQueue(site);
+        this.strands = strands;
+        this.cells = cells;
+        this.meters = meters;
+        this.waiting = new StartQueue(site.loop, this::hasRoom);
         this.joinedNanos = site.loop.nanoTime();
         this.admission = new Admission(joinedNanos);
     }
@@ -88,19 +94,18 @@ final class Origin {
 
     private Strand spawn(@Nullable String name, Function<Strand, Callable<?>> task) {
         Strand strand = create(false, name);
-        site.meters.started();
+        meters.started();
         live++;
         notBegun++;
-        site.newThread(strand, () -> run(strand, task.apply(strand))).start();
+        strands.newThread(strand, () -> run(strand, task.apply(strand))).start();
         return strand;
     }
 
     private Strand create(boolean isOrdinary, @Nullable String name) {
-        Strand strand = new Strand(site, new ThreadId(site.self, ++lastNumber), new Footprint(1));
+        Strand strand = strands.create(new ThreadId(site.self, ++lastNumber), new Footprint(1));
         strand.life = new Life(strand.id, isOrdinary, name, site.loop.nanoTime());
         strand.head = true;
-        site.strands.put(strand.id, strand);
-        site.keepTicking();
+
         return strand;
     }
 
@@ -138,8 +143,8 @@ final class Origin {
             life.exited = true;
             strand.thread = null;
             if (strand.death == null) {
-                site.strands.remove(strand.id);
-                site.cells.unpinAll(strand);
+                strands.remove(strand);
+                cells.unpinAll(strand);
                 end(life, value, thrown);
             } else if (thrown instanceof ThreadFailedError) {
                 end(life, null, thrown);
@@ -167,7 +172,7 @@ final class Origin {
         } else if (!life.ordinary) {
             admission.ended(site.loop.nanoTime());
         }
-        site.meters.ended(life);
+        meters.ended(life);
         obituaries.add(life);
         if (life.joiners != null) {
             life.joiners.forEach(joiner -> answer(joiner, life));
@@ -178,7 +183,7 @@ final class Origin {
     /** Null if the thread is not remembered. */
     @Nullable
     Life find(ThreadId thread) {
-        Strand strand = site.strands.get(thread);
+        Strand strand = strands.get(thread);
         if (strand == null) {
             return obituaries.find(thread);
         }
@@ -208,7 +213,7 @@ final class Origin {
     }
 
     void unjoin(long from, Unjoin unjoin) {
-        Strand strand = site.strands.get(unjoin.thread());
+        Strand strand = strands.get(unjoin.thread());
         if (strand != null && strand.life != null && strand.life.joiners != null) {
             strand.life.joiners.remove(new Life.Joiner(from, unjoin.query()));
         }
@@ -248,8 +253,8 @@ final class Origin {
     private boolean endIfOver(Strand strand) {
         Life life = Objects.requireNonNull(strand.life);
         if (life.ordinary && strand.death == null && strand.thread != null && !strand.thread.isAlive()) {
-            site.strands.remove(strand.id);
-            site.cells.unpinAll(strand);
+            strands.remove(strand);
+            cells.unpinAll(strand);
             end(life, null, null);
         }
         return life.isDone();

@@ -33,9 +33,9 @@ final class OtherThreads {
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            Function<Site, Life> start = site -> site.origin.start(name, task, encoder, tried);
-            Optional<Life> started = current.await(
-                            site -> site.origin.admits() ? Optional.of(start.apply(site)) : Optional.<Life>empty())
+            Function<Wiring, Life> start = wiring -> wiring.origin.start(name, task, encoder, tried);
+            Optional<Life> started = current.await(wiring ->
+                            wiring.origin.admits() ? Optional.of(start.apply(wiring)) : Optional.<Life>empty())
                     .or(() -> startInTurn(asked, start));
             if (started.isPresent()) {
                 return started.get();
@@ -49,11 +49,12 @@ final class OtherThreads {
     }
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
-    private Optional<Life> startInTurn(long askedNanos, Function<Site, Life> start) {
+    private Optional<Life> startInTurn(long askedNanos, Function<Wiring, Life> start) {
         StartQueue.Ticket ticket = null;
         try {
             Strand strand = runtime.strand();
-            ticket = new StartQueue.Ticket(strand, askedNanos, start);
+            ticket = Wiring.of(strand).origin.waiting
+            .new Ticket(strand, askedNanos, () -> start.apply(Wiring.of(strand)));
             strand.await(ticket);
         } catch (ThreadFailedError e) {
             if (ticket == null || ticket.life == null) {
@@ -68,39 +69,40 @@ final class OtherThreads {
         Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.strand()) : Deps.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
-        awaitAnswer(current.await(site -> site.interrupts.send(thread, unsaved)));
+        awaitAnswer(current.await(wiring -> wiring.interrupts.send(thread, unsaved)));
     }
 
     /** All that the strand may have seen of records that are not saved yet. A dead thread has no effect on others. */
     private Deps unsavedOf(Strand strand) {
         Frame frame = strand.frame;
         if (frame != null) {
-            strand.site.loans.awaitStamp(strand, frame.cell);
+            Wiring.of(strand).loans.awaitStamp(strand, frame.cell);
         }
         try (var _ = loop.lock()) {
             strand.checkAlive();
             Deps seen = strand.deps.union(strand.inherited);
             return (frame == null ? seen : seen.union(frame.cell.seen).union(frame.cell.lent))
-                    .filter(strand.site.ledger.unsaved);
+                    .filter(Wiring.of(strand).ledger.unsaved);
         }
     }
 
     boolean isAlive(ThreadId thread) {
         beforeActingOnAnother();
         awaitViewOf(thread);
-        return awaitAnswer(current.await(site -> site.joins.ask(thread, true)).reply())
+        return awaitAnswer(
+                        current.await(wiring -> wiring.joins.ask(thread, true)).reply())
                 .yes();
     }
 
     Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
         beforeActingOnAnother();
         awaitViewOf(thread);
-        Site here = current.await(site -> site);
+        Wiring here = current.await(wiring -> wiring);
         Joins.Query query = null;
         try {
             Life local;
             try (var _ = loop.lock()) {
-                local = thread.origin() == here.self ? here.origin.find(thread) : null;
+                local = thread.origin() == here.site.self ? here.origin.find(thread) : null;
                 query = local == null ? here.joins.ask(thread, false) : null;
             }
             if (query == null) {
@@ -125,7 +127,7 @@ final class OtherThreads {
 
     boolean isBusy(long member) {
         awaitViewOf(new ThreadId(member, 0));
-        return awaitAnswer(current.await(site -> site.joins.askBusy(member)).reply())
+        return awaitAnswer(current.await(wiring -> wiring.joins.askBusy(member)).reply())
                 .yes();
     }
 
@@ -142,11 +144,11 @@ final class OtherThreads {
      * still has its lease after this long has seen every such view, so then the origin never was.
      */
     private void awaitViewOf(ThreadId thread) {
-        if (current.await(here -> here.view().epoch() < thread.origin())) {
+        if (current.await(here -> here.site.view().epoch() < thread.origin())) {
             Strand strand = runtime.strand();
             long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
             strand.await(() -> {
-                strand.site.stall(strand);
+                strand.stall();
                 return strand.site.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
             });
         }

@@ -75,13 +75,13 @@ final class Pieces {
 
     private final Loop loop;
     private final Messenger messenger;
-    private final Map<ThreadId, Strand> strands;
+    private final Strands strands;
     private final LongPredicate isGone;
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private final Map<ThreadId, Receiving> received = new LinkedHashMap<>();
     private boolean ticking;
 
-    Pieces(Loop loop, Messenger messenger, Map<ThreadId, Strand> strands, LongPredicate isGone) {
+    Pieces(Loop loop, Messenger messenger, Strands strands, LongPredicate isGone) {
         this.loop = loop;
         this.messenger = messenger;
         this.strands = strands;

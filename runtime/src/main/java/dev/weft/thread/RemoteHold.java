@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the owner no longer has came to end.
  */
 final class RemoteHold {
+    private final Calls calls;
     final Ref ref;
     final Strand holder;
     final @Nullable RemoteHold outer;
@@ -28,7 +29,8 @@ final class RemoteHold {
     /** Which hold a group belongs to. */
     record Name(Strand holder, long token) {}
 
-    RemoteHold(Ref ref, Strand holder) {
+    RemoteHold(Calls calls, Ref ref, Strand holder) {
+        this.calls = calls;
         this.ref = ref;
         this.holder = holder;
         this.outer = holder.remoteHolds;
@@ -36,10 +38,7 @@ final class RemoteHold {
 
     TaskGroup tasks() {
         if (!current) {
-            long token = holder.site
-                    .runtime
-                    .perform(holder, Op.TOKEN, ref, Reply.EMPTY)
-                    .number();
+            long token = calls.perform(holder, Op.TOKEN, ref, Reply.EMPTY).number();
             groups.add(new TaskGroup(ref, new Name(holder, token)));
             current = true;
         }
@@ -62,19 +61,19 @@ final class RemoteHold {
     }
 
     /** Makes the call of a task in that group. */
-    static byte[] call(Strand task, TaskGroup group, Name name, Ref target, byte[] request) {
+    static byte[] call(Calls calls, Strand task, TaskGroup group, Name name, Ref target, byte[] request) {
         Out out = new Out();
         name.holder.id.write(out);
         byte[] named = out.varint(name.token).raw(request, 0, request.length).toBytes();
-        ThreadRuntime runtime = task.site.runtime;
-        byte[] reply = runtime.perform(task, Op.INVOKE_IN_HOLD, target, named).payload();
+
+        byte[] reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, named).payload();
         if (reply.length > 0) {
             return reply;
         }
         while (group.isOpen()) {
             task.pause(Limits.MILLI); // the holder is about to hear how its hold ended
         }
-        return runtime.perform(task, Op.INVOKE, target, request).payload();
+        return calls.perform(task, Op.INVOKE, target, request).payload();
     }
 
     /** What {@link #call} sent, on the owner. */

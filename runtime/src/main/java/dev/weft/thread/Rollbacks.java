@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,24 +16,25 @@ import java.util.function.LongSupplier;
  */
 final class Rollbacks {
     private final Site site;
-
-    /** Monitors that dead waiters regained only to run their handlers. */
-    private final Map<Strand, Cell> regained = new HashMap<>();
+    private final Cells cells;
+    private final Monitors monitors;
+    private final Undoing undoing;
+    private final Origin origin;
 
     private final Map<Cell, List<Cell.Stain>> toWipe = new LinkedHashMap<>();
 
-    Rollbacks(Site site) {
+    Rollbacks(Site site, Cells cells, Monitors monitors, Undoing undoing, Origin origin) {
         this.site = site;
-    }
-
-    void freeWhenStopped(Strand strand, Cell cell) {
-        regained.put(strand, cell);
+        this.cells = cells;
+        this.monitors = monitors;
+        this.undoing = undoing;
+        this.origin = origin;
     }
 
     /** A dead strand leaves fields that it may have changed without the monitor. */
     void stain(Strand strand, Cell cell, long fields) {
 
-        site.cells.use(cell);
+        cells.use(cell);
         if (strand.stains == null) {
             strand.stains = new ArrayList<>();
         }
@@ -43,7 +43,7 @@ final class Rollbacks {
 
     /** The dead strand has left all shared calls and monitors here. */
     void stopped(Strand strand) {
-        Cell cell = regained.remove(strand);
+        Cell cell = monitors.takeRegained(strand);
         if (cell != null) {
             freeMonitor(strand, cell);
         }
@@ -56,7 +56,7 @@ final class Rollbacks {
 
     /** No part of the dead strand can run anywhere. May be called again. */
     void fenced(Strand strand) {
-        site.cells.unpinAll(strand);
+        cells.unpinAll(strand);
         while (strand.held != null) {
             freeMonitor(strand, strand.held);
         }
@@ -78,7 +78,7 @@ final class Rollbacks {
         long fields = stains.stream().mapToLong(Cell.Stain::fields).reduce(0, (a, b) -> a | b);
         Runnable forget = () -> {
             for (int i = 0; i < stains.size(); i++) {
-                site.cells.leave(cell);
+                cells.leave(cell);
             }
         };
         if (needsUndoing(cell, fields)) {
@@ -96,7 +96,7 @@ final class Rollbacks {
                     passOn(holder, cell);
                 }
             });
-            site.monitors.transfer(strand, janitor, cell);
+            monitors.transfer(strand, janitor, cell);
         } else {
             passOn(strand, cell);
         }
@@ -104,9 +104,9 @@ final class Rollbacks {
 
     private void passOn(Strand holder, Cell cell) {
         if (cell.holderNotified) {
-            site.monitors.signal(cell, false);
+            monitors.signal(cell, false);
         }
-        site.monitors.free(holder, cell);
+        monitors.free(holder, cell);
     }
 
     private boolean needsUndoing(Cell cell, long fields) {
@@ -118,16 +118,16 @@ final class Rollbacks {
      * last runs even if the janitor fails, since it gives up the use of the cell that would keep newcomers out for ever.
      */
     Strand undo(Cell cell, LongSupplier fields, Runnable first, Consumer<Strand> last) {
-        return site.origin.chore(janitor -> {
+        return origin.chore(janitor -> {
             try {
-                site.saves.undoing.rollBack(janitor, cell, fields, first);
+                undoing.rollBack(janitor, cell, fields, first);
                 janitor.await(() -> {
                     last.accept(janitor);
                     return true;
                 });
             } catch (ThreadFailedError e) {
                 try (var _ = site.loop.lock()) {
-                    site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back");
+                    cells.discard(cell, "the saved state of " + cell.ref + " could not be put back");
                     last.accept(janitor);
                 }
             }

@@ -9,7 +9,8 @@ final class Route {
     /** How long newcomers give a contended, borrowed object to fall idle and go home. */
     private static final long COURTESY_NANOS = 50 * Limits.MILLI;
 
-    private final Site site;
+    private final Cells cells;
+    private final Loans loans;
     private final Strand strand;
     final Op op;
     final Ref ref;
@@ -33,10 +34,11 @@ final class Route {
     final long sinceNanos;
 
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
-    Route(Site site, Strand strand, Op op, Ref ref, int delayMillis) {
-        this.sinceNanos = site.loop.nanoTime() - delayMillis * Limits.MILLI;
+    Route(Cells cells, Loans loans, Strand strand, Op op, Ref ref, int delayMillis) {
+        this.sinceNanos = strand.site.loop.nanoTime() - delayMillis * Limits.MILLI;
         this.delayed = delayMillis > 0;
-        this.site = site;
+        this.cells = cells;
+        this.loans = loans;
         this.strand = strand;
         this.op = op;
         this.ref = ref;
@@ -45,11 +47,11 @@ final class Route {
     }
 
     boolean isHere() {
-        return owner == site.self;
+        return owner == strand.site.self;
     }
 
     void redirect(long to) {
-        hint = to == site.self ? 0 : to;
+        hint = to == strand.site.self ? 0 : to;
         delayed = true;
     }
 
@@ -70,42 +72,42 @@ final class Route {
     boolean find() {
         owner = locate();
         if (delayed && !isHere() && delayNanos() > Limits.SEARCH_NANOS) {
-            site.fence.kill(strand, ref + " cannot be served: its shard has no primary with enough intact copies");
+            strand.kill(ref + " cannot be served: its shard has no primary with enough intact copies");
             strand.checkAlive();
         }
         if (owner == 0) {
             delayed = true;
-            site.heartbeats.waitsFor(strand, shard);
-            site.stall(strand);
+            strand.waitsFor(shard);
+            strand.stall();
         }
         return owner != 0;
     }
 
     private long locate() {
-        ShardMap map = site.view().shards();
+        ShardMap map = strand.site.view().shards();
         if (map.count() == 0) {
             return 0;
         }
         shard = op.isForShard() ? Integer.parseInt(ref.key()) : ref.shard(map.count());
         if (!op.isForShard()) {
             long holder = strand.holder(ref);
-            if (holder != 0 && holder != site.self) {
+            if (holder != 0 && holder != strand.site.self) {
                 return holder;
             }
-            Cell found = site.cells.get(ref);
+            Cell found = cells.get(ref);
             if (found != null) {
                 return found.discarded || (holder == 0 && givesWay(found)) ? 0 : use(found);
             }
         }
-        if (site.serves(shard)) {
+        if (strand.site.serves(shard)) {
             if (op.isForShard()) {
-                return site.self;
+                return strand.site.self;
             }
-            long borrower = site.loans.borrower(ref);
+            long borrower = loans.borrower(ref);
             if (borrower != 0) {
                 return unlessUseless(borrower);
             }
-            return site.view().hasUnclaimedLoans(shard) ? 0 : use(site.cells.open(ref, shard));
+            return strand.site.view().hasUnclaimedLoans(shard) ? 0 : use(cells.open(ref, shard));
         }
         long next = hint != 0 ? hint : map.primary(shard);
         hint = 0;
@@ -113,7 +115,7 @@ final class Route {
     }
 
     private long unlessUseless(long member) {
-        return member == site.self || site.isGone(member) ? 0 : member;
+        return member == strand.site.self || strand.site.isGone(member) ? 0 : member;
     }
 
     private boolean givesWay(Cell found) {
@@ -121,13 +123,13 @@ final class Route {
     }
 
     private long use(Cell found) {
-        site.cells.use(found);
+        cells.use(found);
         cell = found;
-        return site.self;
+        return strand.site.self;
     }
 
     private long delayNanos() {
-        return site.loop.nanoTime() - sinceNanos;
+        return strand.site.loop.nanoTime() - sinceNanos;
     }
 
     int delayMillis() {

@@ -94,7 +94,7 @@ public final class SavedStates {
     /** Turns stored values into plain states, once the fate of all that they depend on is known. */
     private List<SavedState> withoutVoidVersions(List<SavedState> stored) {
         Strand strand = runtime.strand();
-        Ledger ledger = strand.site.ledger;
+        Ledger ledger = Wiring.of(strand).ledger;
         List<History> histories;
         try (var _ = strand.site.loop.lock()) {
             histories = stored.stream()
@@ -128,7 +128,8 @@ public final class SavedStates {
     }
 
     private Reply ask(Op op, int shard, byte[] payload) {
-        Reply reply = runtime.perform(runtime.strand(), op, Ref.of("", Integer.toString(shard)), payload);
+        Strand strand = runtime.strand();
+        Reply reply = Wiring.of(strand).calls.perform(strand, op, Ref.of("", Integer.toString(shard)), payload);
         if (reply.kind() == Reply.Kind.FAILED) {
             throw new ThreadFailedError(reply.text());
         }

@@ -27,21 +27,22 @@ final class Saves {
         void refused(Strand saver, Cell cell);
     }
 
-    final UnlockedWrites unlocked;
-    final Undoing undoing;
-    final Watches watches;
-    final Updates updates;
-
     private final Site site;
+    private final Application app;
+    private final Causality causality;
+    private final ShardWriter writer;
+    private final Loans loans;
+    private final Undoing undoing;
     private final Kind release = new Release();
     private boolean congested;
 
-    Saves(Site site, Watches watches) {
+    Saves(Site site, Application app, Causality causality, ShardWriter writer, Loans loans, Undoing undoing) {
         this.site = site;
-        this.watches = watches;
-        this.unlocked = new UnlockedWrites(site, this);
-        this.undoing = new Undoing(site);
-        this.updates = new Updates(site);
+        this.app = app;
+        this.causality = causality;
+        this.writer = writer;
+        this.loans = loans;
+        this.undoing = undoing;
     }
 
     /** The holder leaves the monitor, or waits. */
@@ -97,7 +98,7 @@ final class Saves {
             write(strand, cell, null);
         }
         if (cell.body != null) {
-            site.app.deleted(cell.body);
+            app.deleted(cell.body);
         }
         try (var _ = site.loop.lock()) {
             cell.body = null;
@@ -116,10 +117,10 @@ final class Saves {
         boolean isMidway = last != null && !Updates.of(cell).isEmpty();
         if (last != null && isMidway) {
             Updates.requireReadable(cell);
-            Updates.requireWhole(cell, site.app.compare(body, last), ALL);
+            Updates.requireWhole(cell, app.compare(body, last), ALL);
         }
-        cell.edit = last == null || isMidway ? null : site.app.edit(body, last);
-        byte[] state = last != null && cell.edit != null ? last : site.app.save(body);
+        cell.edit = last == null || isMidway ? null : app.edit(body, last);
+        byte[] state = last != null && cell.edit != null ? last : app.save(body);
         if (cell.watched > 0 || cell.unsavedFrames > 0 || (saver.frame != null && saver.frame.owed != 0)) {
             try (var _ = site.loop.lock()) {
                 cover(cell, cell.unsettled());
@@ -257,7 +258,7 @@ final class Saves {
             if (!isReady()) {
                 return false;
             }
-            if (cell.borrowed || (site.serves(cell.shard) && site.takesWrites(cell.shard))) {
+            if (cell.borrowed || (site.serves(cell.shard) && writer.takesWrites(cell.shard))) {
                 send();
                 Causality.part(strand, cell);
                 return true;
@@ -266,11 +267,11 @@ final class Saves {
             if (deadline == 0) {
                 deadline = (now + Limits.PATIENCE_NANOS) | 1;
             } else if (now - deadline > 0) {
-                site.fence.kill(strand, cell.ref + " cannot be saved: too few of its copies take writes");
+                strand.kill(cell.ref + " cannot be saved: too few of its copies take writes");
                 strand.checkAlive();
             }
             congested = true;
-            site.stall(strand);
+            strand.stall();
             return false;
         }
 
@@ -280,13 +281,13 @@ final class Saves {
                     && state.length < LARGE_BYTES
                     && cell.history != null
                     && cell.history.state().length < LARGE_BYTES;
-            if (!site.causality.meet(strand, cell)) {
+            if (!causality.meet(strand, cell)) {
                 return false;
             }
             if (undoable) {
                 return true;
             }
-            boolean settled = site.causality.settle(strand);
+            boolean settled = causality.settle(strand);
             cell.seen = strand.deps;
             return settled;
         }
@@ -294,17 +295,17 @@ final class Saves {
         private void send() {
             StateEdit edit = cell.edit;
             // With no version to undo and nothing left to depend on, nobody needs the last state's bytes any more.
-            boolean isAlone = edit != null && !cell.borrowed && site.causality.isSettled(cell);
+            boolean isAlone = edit != null && !cell.borrowed && causality.isSettled(cell);
             byte[] patch = edit != null && isAlone ? edit.patch(History.NO_VERSIONS) : null;
             byte[] next = edit != null ? edit.apply(isAlone) : state;
-            History history = next == null ? null : isAlone ? History.of(next) : site.causality.next(cell, next);
+            History history = next == null ? null : isAlone ? History.of(next) : causality.next(cell, next);
             cell.history = history;
             if (cell.borrowed) {
-                site.loans.write(cell);
+                loans.write(cell);
             } else if (patch != null) {
-                site.causality.saw(cell, site.patch(cell.shard, cell.ref, patch));
+                causality.saw(cell, writer.patch(cell.shard, cell.ref, patch));
             } else {
-                site.causality.saw(cell, site.write(cell.shard, cell.ref, history == null ? null : encode(history)));
+                causality.saw(cell, writer.write(cell.shard, cell.ref, history == null ? null : encode(history)));
             }
         }
 

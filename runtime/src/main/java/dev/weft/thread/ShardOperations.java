@@ -11,15 +11,25 @@ final class ShardOperations {
     private static final Reply ELSEWHERE = Reply.of(Reply.Kind.MOVED, 0);
 
     private final Site site;
+    private final Application app;
+    private final Cells cells;
+    private final Loans loans;
+    private final Exports exports;
+    private final ShardWriter writer;
 
-    ShardOperations(Site site) {
+    ShardOperations(Site site, Application app, Cells cells, Loans loans, Exports exports, ShardWriter writer) {
         this.site = site;
+        this.app = app;
+        this.cells = cells;
+        this.loans = loans;
+        this.exports = exports;
+        this.writer = writer;
     }
 
     Reply run(Strand strand, Op op, Route route, byte[] payload) {
         if (op == Op.HAS_CLASS) {
             return Reply.of(
-                    site.app.hasClass(new String(payload, StandardCharsets.UTF_8))); // may load it, so without the lock
+                    app.hasClass(new String(payload, StandardCharsets.UTF_8))); // may load it, so without the lock
         }
         int shard = route.shard;
         try (var _ = site.loop.lock()) {
@@ -29,10 +39,10 @@ final class ShardOperations {
             return switch (op) {
                 case LIST -> list(strand, shard, route.ref.type());
                 case IS_EMPTY -> Reply.of(site.shards().isEmpty(shard));
-                case CUT -> site.exports.cut(strand.id.origin());
-                case RESUME -> site.exports.resume(strand.id.origin());
-                case EXPORT -> site.exports.page(strand, shard);
-                case IMPORT -> site.takesWrites(shard) ? add(strand, shard, payload) : ELSEWHERE;
+                case CUT -> exports.cut(strand.id.origin());
+                case RESUME -> exports.resume(strand.id.origin());
+                case EXPORT -> exports.page(strand, shard);
+                case IMPORT -> writer.takesWrites(shard) ? add(strand, shard, payload) : ELSEWHERE;
                 default -> throw new IllegalArgumentException(op + " is for one object");
             };
         }
@@ -51,8 +61,8 @@ final class ShardOperations {
             Ref ref = added.ref();
             byte[] value = History.of(added.state()).encode();
             byte[] present = site.shards().read(shard, ref);
-            if (present == null && site.cells.get(ref) == null && site.loans.borrower(ref) == 0) {
-                site.write(shard, ref, value);
+            if (present == null && cells.get(ref) == null && loans.borrower(ref) == 0) {
+                writer.write(shard, ref, value);
             } else if (!Arrays.equals(present, value)) {
                 return Reply.of(Reply.Kind.REFUSED, "a client has used " + ref + " meanwhile");
             }

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.Loop;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ final class Slices<T> {
     /** Slices grow by their first size in this time. */
     private static final long GROWTH_NANOS = 64 * Limits.MILLI;
 
-    private final Site site;
+    private final Loop loop;
     private final Consumer<T> visit;
     private final Runnable then;
     private final ArrayDeque<T> left = new ArrayDeque<>();
@@ -25,15 +26,10 @@ final class Slices<T> {
     private long startNanos;
 
     /** @param then runs at the end of each pass */
-    Slices(Site site, Consumer<T> visit, Runnable then) {
-        this.site = site;
+    Slices(Loop loop, Consumer<T> visit, Runnable then) {
+        this.loop = loop;
         this.visit = visit;
         this.then = then;
-    }
-
-    /** Visits the strands that are here now. One that has left by its turn holds and awaits nothing. */
-    static void scan(Site site, Consumer<Strand> visit, Runnable then) {
-        new Slices<>(site, visit, then).run(site.strands.values());
     }
 
     boolean isUnderWay() {
@@ -52,7 +48,7 @@ final class Slices<T> {
     void add(T item) {
         left.add(item);
         if (begin()) {
-            site.loop.schedule(0, this::slice);
+            loop.schedule(0, this::slice);
         }
     }
 
@@ -66,16 +62,16 @@ final class Slices<T> {
             return false;
         }
         underWay = true;
-        startNanos = site.loop.nanoTime();
+        startNanos = loop.nanoTime();
         return true;
     }
 
     private void slice() {
-        long now = site.loop.nanoTime();
+        long now = loop.nanoTime();
         long scale = 1 + (now - startNanos) / GROWTH_NANOS;
         for (long done = 0; !left.isEmpty(); done++) {
-            if (done == scale * SIZE || site.loop.nanoTime() - now > scale * SLICE_NANOS) {
-                site.loop.schedule(Limits.MILLI, this::slice);
+            if (done == scale * SIZE || loop.nanoTime() - now > scale * SLICE_NANOS) {
+                loop.schedule(Limits.MILLI, this::slice);
                 return;
             }
             visit.accept(left.remove());

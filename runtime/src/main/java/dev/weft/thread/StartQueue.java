@@ -1,8 +1,9 @@
 package dev.weft.thread;
 
+import dev.weft.loop.Loop;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,10 @@ final class StartQueue {
     private static final int LEAST_IN_A_ROUND = 8;
 
     /** One start. As a step, it is done once the start has been made, or has waited too long. */
-    static final class Ticket implements BooleanSupplier {
+    final class Ticket implements BooleanSupplier {
         private final Strand starter;
         private final long askedNanos;
-        private final Function<Site, Life> start;
+        private final Supplier<Life> start;
         private boolean queued;
         private boolean over;
 
@@ -27,7 +28,7 @@ final class StartQueue {
         @Nullable
         Life life;
 
-        Ticket(Strand starter, long askedNanos, Function<Site, Life> start) {
+        Ticket(Strand starter, long askedNanos, Supplier<Life> start) {
             this.starter = starter;
             this.askedNanos = askedNanos;
             this.start = start;
@@ -37,17 +38,19 @@ final class StartQueue {
         public boolean getAsBoolean() {
             if (!queued) {
                 queued = true;
-                starter.site.origin.waiting.add(this);
+                add(this);
             }
             return over;
         }
     }
 
-    private final Site site;
+    private final Loop loop;
+    private final BooleanSupplier hasRoom;
     private final ArrayDeque<Ticket> tickets = new ArrayDeque<>();
 
-    StartQueue(Site site) {
-        this.site = site;
+    StartQueue(Loop loop, BooleanSupplier hasRoom) {
+        this.loop = loop;
+        this.hasRoom = hasRoom;
     }
 
     boolean isEmpty() {
@@ -56,21 +59,21 @@ final class StartQueue {
 
     private void add(Ticket ticket) {
         if (tickets.isEmpty()) {
-            site.loop.schedule(ROUND_NANOS, this::serve);
+            loop.schedule(ROUND_NANOS, this::serve);
         }
         tickets.add(ticket);
     }
 
     private void serve() {
-        long until = site.loop.nanoTime() + ROUND_NANOS;
+        long until = loop.nanoTime() + ROUND_NANOS;
         for (int served = 0;
-                !tickets.isEmpty() && (served < LEAST_IN_A_ROUND || site.loop.nanoTime() - until < 0);
+                !tickets.isEmpty() && (served < LEAST_IN_A_ROUND || loop.nanoTime() - until < 0);
                 served++) {
             Ticket first = tickets.element();
             if (first.starter.death == null) {
-                if (site.origin.hasRoom()) {
-                    first.life = first.start.apply(site);
-                } else if (site.loop.nanoTime() - first.askedNanos <= Limits.START_WAIT_NANOS) {
+                if (hasRoom.getAsBoolean()) {
+                    first.life = first.start.get();
+                } else if (loop.nanoTime() - first.askedNanos <= Limits.START_WAIT_NANOS) {
                     break;
                 }
             }
@@ -79,7 +82,7 @@ final class StartQueue {
             first.starter.wake();
         }
         if (!tickets.isEmpty()) {
-            site.loop.schedule(ROUND_NANOS, this::serve);
+            loop.schedule(ROUND_NANOS, this::serve);
         }
     }
 }

@@ -5,20 +5,18 @@ import dev.weft.loop.Loop;
 import dev.weft.loop.SocketWaits;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One logical thread's presence on one member: its frames, its holds, and the one Java thread that runs them all, so
  * that a callback runs on top of the call that led to it. Fields are guarded by the loop lock unless they say otherwise.
  */
-final class Strand implements Loop.Gate, SocketWaits.Waiter {
+final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     /** A call to another member that has not returned. As a step, it is done once the head is back here. */
     final class Outcall implements BooleanSupplier {
         final long target;
@@ -55,6 +53,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     }
 
     final Site site;
+    final Upcalls upcalls;
     final ThreadId id;
 
     /** Set at the origin only. */
@@ -200,8 +199,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
     private boolean interrupted;
 
-    Strand(Site site, ThreadId id, Footprint footprint) {
+    Strand(Site site, Upcalls upcalls, ThreadId id, Footprint footprint) {
         this.site = site;
+        this.upcalls = upcalls;
         this.id = id;
         this.footprint = footprint;
         this.progress = new Progress(site.loop.nanoTime());
@@ -221,9 +221,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     private boolean mayRun() {
         checkAlive();
         if (site.membership.leased()) {
-            return frame == null || frame.savesElsewhere > 0 || site.causality.mayResume(frame);
+            return frame == null || frame.savesElsewhere > 0 || upcalls.mayResume(frame);
         }
-        site.stall(this);
+        stall();
         return false;
     }
 
@@ -232,7 +232,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         if (frame == null
                 ? !deps.isEmpty()
                 : deps != frame.cell.seen || (frame.cell.exposed && (!deps.isEmpty() || frame.cell.borrowed))) {
-            await(() -> frame != null || site.causality.settle(this));
+            await(() -> frame != null || upcalls.settle(this));
         }
         keepOut(); // a saver may have begun while the strand was in another object
     }
@@ -287,7 +287,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
             } finally {
                 blocked = !done;
                 if (head) {
-                    site.heartbeats.stepped(this);
+                    upcalls.stepped(this);
                 }
                 updateActivity();
                 if (done && interrupted) {
@@ -304,7 +304,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
             if (head || death != null) {
                 interrupted = true;
             } else {
-                var _ = site.interrupts.follow(this); // nobody waits for it
+                upcalls.interruptHead(this);
             }
         }
     }
@@ -350,7 +350,8 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         return was;
     }
 
-    void wake() {
+    @Override
+    public void wake() {
         Thread parked = blocked ? thread : null;
         if (parked != null && life != null && life.ordinary) {
             site.loop.wakeOutsiders(() -> LockSupport.unpark(parked));
@@ -363,12 +364,12 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
     @SuppressWarnings("ReferenceEquality") // only a short cut
     long nameOf(Ref ref) {
         Cell own = frame == null ? null : frame.cell;
-        return own != null && own.ref == ref ? nameOf(own) : site.runtime.monitorNames.of(ref);
+        return own != null && own.ref == ref ? nameOf(own) : site.monitorNames.of(ref);
     }
 
     long nameOf(Cell cell) {
         if (cell.name == 0) {
-            cell.name = site.runtime.monitorNames.of(cell.ref);
+            cell.name = site.monitorNames.of(cell.ref);
         }
         return cell.name;
     }
@@ -413,6 +414,22 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
         return left <= 0;
     }
 
+    /** Has the strand woken when this member's circumstances change. The wait counts towards the call's deadline. */
+    void stall() {
+        site.retryLater(this);
+        progress.stall(site.loop.nanoTime());
+    }
+
+    /** The strand waits for the shard. If that is out of service, the thread's origin is told. */
+    void waitsFor(int shard) {
+        upcalls.waitsFor(this, shard);
+    }
+
+    /** Declares the thread dead, unless it is already. Under the lock. */
+    void kill(String reason) {
+        upcalls.kill(this, reason);
+    }
+
     /**
      * Makes its interrupters' unsaved records its own, before it writes, leaves this member or ends. Until then they hold
      * up nothing, so the interrupt has its effects at once. Returns whether there were any.
@@ -426,51 +443,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter {
             inherited = Deps.NONE;
             return true;
         }
-    }
-
-    /** The head leaves this member. */
-    Baggage depart() {
-        head = false;
-        inherit();
-        site.interrupts.reports.left(this);
-        if (pins > 0 || anchors.length > 0) {
-            LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != site.self);
-            anchors = (pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
-        }
-        int progressMillis = site.heartbeats.leaving(this);
-        return new Baggage(
-                clearInterrupt(),
-                JavaThreads.takePermit(),
-                loading,
-                progressMillis,
-                contended,
-                raised,
-                trail.count,
-                trail.awayMillis,
-                deps,
-                anchors,
-                context);
-    }
-
-    /** The head arrives on this member, which has a Java thread for it. */
-    void arrive(Baggage baggage) {
-        head = true;
-        raised = baggage.raised();
-        contended = baggage.contended();
-        deps = baggage.deps();
-        anchors = baggage.anchors();
-        context = baggage.context();
-        loading = baggage.loading();
-        site.heartbeats.arrived(this, baggage.progressMillis());
-        if (baggage.permit()) {
-            JavaThreads.givePermit(Objects.requireNonNull(thread));
-        }
-        if (baggage.interrupted()) {
-            raise();
-        }
-        site.interrupts.arrived(this);
-        site.interrupts.reports.arrived(this, baggage.reports(), baggage.awayMillis());
-        wake();
     }
 
     /** Gives a Java thread of the runtime's the ID as its name, which logs show. Most never log, so it is done late. */

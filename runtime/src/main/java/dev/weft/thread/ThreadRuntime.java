@@ -24,14 +24,10 @@ public final class ThreadRuntime implements Threads {
     /** A chain that stays on one node never parks, so it yields this often to move its frames off the carrier. */
     private static final int CALLS_BEFORE_YIELD = 64;
 
-    final MonitorNames monitorNames;
-
     private final Loop loop;
     private final Membership membership;
-    private final Application application;
 
     private final CurrentStrand strands;
-    private final Holds holds;
     private final CurrentSite current;
     private final OtherThreads others;
 
@@ -50,30 +46,33 @@ public final class ThreadRuntime implements Threads {
             MonitorNames monitorNames,
             ClassLoader loader,
             Function<Threads, Application> application) {
-        this.monitorNames = monitorNames;
+
         this.loop = loop;
         this.membership = membership;
         this.current = new CurrentSite(loop);
         this.strands = new CurrentStrand(loop, current, loader);
-        this.holds = new Holds(this, loop);
+
         this.others = new OtherThreads(this, current, loop);
-        this.application = application.apply(this);
-        links.handle(Links.Lane.THREADS, (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in))));
-        links.handle(Links.Lane.URGENT, (from, in) -> current.ifPresent(site -> site.receive(from, Message.read(in))));
+        Application app = application.apply(this);
+        links.handle(
+                Links.Lane.THREADS, (from, in) -> current.ifPresent(wiring -> wiring.receive(from, Message.read(in))));
+        links.handle(
+                Links.Lane.URGENT, (from, in) -> current.ifPresent(wiring -> wiring.receive(from, Message.read(in))));
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {
-                current.begin(new Site(ThreadRuntime.this, loop, links, membership, shards));
+                Site site = new Site(loop, links, membership, shards, monitorNames);
+                current.begin(new Wiring(site, app, strands::newThread));
             }
 
             @Override
             public void viewChanged(View before, View now) {
-                current.ifPresent(site -> site.viewChanged(before, now));
+                current.ifPresent(wiring -> wiring.viewChanged(before, now));
             }
 
             @Override
             public void leaseRegained() {
-                current.ifPresent(Site::wakeStalled);
+                current.ifPresent(wiring -> wiring.site.wakeStalled());
             }
 
             @Override
@@ -89,21 +88,14 @@ public final class ThreadRuntime implements Threads {
     private final class ShardEvents implements Shards.Listener {
         @Override
         public void serving(int shard, byte @Nullable [] note) {
-            current.ifPresent(site -> {
-                site.causality.serving(shard);
-                site.loans.serving(shard, note);
-                site.ledger.advanced(shard);
-                site.wakeStalled();
-            });
+            current.ifPresent(wiring -> wiring.serving(shard, note));
         }
 
         @Override
         public void saved(int shard) {
-            Site site = current.get();
-            if (site != null) {
-                site.ledger.advanced(shard);
-
-                site.saves.wakeCongested();
+            Wiring wiring = current.get();
+            if (wiring != null) {
+                wiring.saved(shard);
             }
         }
 
@@ -119,23 +111,15 @@ public final class ThreadRuntime implements Threads {
     }
 
     @Nullable
-    Site site() {
+    Wiring wiring() {
         return current.get();
-    }
-
-    Application application() {
-        return application;
-    }
-
-    Thread newThread(Strand strand, Runnable body) {
-        return strands.newThread(strand, body);
     }
 
     /** Whether no thread is inside a shared call or monitor here, so that leaving needs no barrier. Under the lock. */
     public boolean isIdle() {
-        Site site = current.get();
-        return site == null
-                || site.strands.values().stream().noneMatch(strand -> strand.isInside() || strand.held != null);
+        Wiring wiring = current.get();
+        return wiring == null
+                || wiring.strands.values().stream().noneMatch(strand -> strand.isInside() || strand.held != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
@@ -152,17 +136,13 @@ public final class ThreadRuntime implements Threads {
         return strands.require();
     }
 
-    /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
-    Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
-        if (op != Op.EXIT) {
-            TaskGroup.refuseIfUndone(ref);
-            strand.site.saves.unlocked.calling(strand);
-        }
-        try {
-            return strand.site.calls.perform(strand, op, ref, payload);
-        } finally {
-            strand.site.saves.unlocked.resumed(strand);
-        }
+    private static Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
+        return Wiring.of(strand).calls.perform(strand, op, ref, payload);
+    }
+
+    private Reply useMonitor(Op op, Ref ref, byte[] payload) {
+        Strand strand = strand();
+        return Wiring.of(strand).holds.use(strand, op, ref, payload);
     }
 
     @Override
@@ -185,7 +165,13 @@ public final class ThreadRuntime implements Threads {
             TaskGroup group = TaskGroup.joinedElsewhere(target);
             return group == null
                     ? perform(strand, Op.INVOKE, target, request).payload()
-                    : RemoteHold.call(strand, group, Objects.requireNonNull(group.remote), target, request);
+                    : RemoteHold.call(
+                            Wiring.of(strand).calls,
+                            strand,
+                            group,
+                            Objects.requireNonNull(group.remote),
+                            target,
+                            request);
         } finally {
             strand.depth--;
         }
@@ -197,7 +183,7 @@ public final class ThreadRuntime implements Threads {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         strand.checkAlive();
-        strand.site.operations.calling(strand);
+        Wiring.of(strand).operations.calling(strand);
         if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
@@ -208,8 +194,8 @@ public final class ThreadRuntime implements Threads {
     public @Nullable Frame visit(Ref ref, Object body) {
         TaskGroup.refuseIfUndone(ref);
         Strand strand = strand();
-        Site here = strand.site;
-        here.saves.unlocked.calling(strand);
+        Wiring here = Wiring.of(strand);
+        here.unlocked.calling(strand);
         Frame frame = null;
         Cell cell = null;
         try {
@@ -218,7 +204,7 @@ public final class ThreadRuntime implements Threads {
             }
             cell = use(strand, ref, body);
             if (cell != null) {
-                frame = here.operations.begin(new Entry(strand, cell, false, true));
+                frame = here.operations.begin(strand, cell);
                 frame.visiting = true;
             }
             return frame;
@@ -232,11 +218,11 @@ public final class ThreadRuntime implements Threads {
     private @Nullable Cell use(Strand strand, Ref ref, Object body) {
         try (var _ = loop.lock()) {
             strand.checkAlive();
-            Cell cell = strand.site.cells.get(ref);
+            Cell cell = Wiring.of(strand).cells.get(ref);
             if (cell == null || cell.discarded || cell.body != body) {
                 return null;
             }
-            strand.site.cells.use(cell);
+            Wiring.of(strand).cells.use(cell);
             return cell;
         }
     }
@@ -245,8 +231,8 @@ public final class ThreadRuntime implements Threads {
     public void leave(Frame visit) {
         Strand strand = visit.strand;
         try {
-            strand.site.operations.end(visit);
-            strand.site.loans.awaitStamp(strand, visit.cell);
+            Wiring.of(strand).operations.end(visit);
+            Wiring.of(strand).loans.awaitStamp(strand, visit.cell);
         } finally {
             comeBack(strand, visit.cell);
         }
@@ -260,10 +246,10 @@ public final class ThreadRuntime implements Threads {
     private void comeBack(Strand strand, @Nullable Cell from) {
         if (from != null) {
             try (var _ = loop.lock()) {
-                strand.site.cells.leave(from);
+                Wiring.of(strand).cells.leave(from);
             }
         }
-        strand.site.saves.unlocked.resumed(strand);
+        Wiring.of(strand).unlocked.resumed(strand);
         strand.resume();
     }
 
@@ -274,25 +260,26 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void enter(Ref ref) {
-        holds.enter(strand(), ref);
+        Strand strand = strand();
+        Wiring.of(strand).holds.enter(strand, ref);
     }
 
     @Override
     public void exit(Ref ref) {
-        holds.exit(Objects.requireNonNull(strands.get()), ref);
+        Strand strand = Objects.requireNonNull(strands.get());
+        Wiring.of(strand).holds.exit(strand, ref);
     }
 
     @Override
     public void await(Ref ref, long nanos) throws InterruptedException {
-        if (holds.use(strand(), Op.WAIT, ref, new Out(10).varint(nanos).toBytes())
-                .yes()) {
+        if (useMonitor(Op.WAIT, ref, new Out(10).varint(nanos).toBytes()).yes()) {
             throw new InterruptedException();
         }
     }
 
     @Override
     public void signal(Ref ref, boolean all) {
-        holds.use(strand(), all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
+        useMonitor(all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
     }
 
     @Override
@@ -304,7 +291,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public long fencingToken(Ref ref) {
         expose();
-        return holds.use(strand(), Op.TOKEN, ref, Reply.EMPTY).number();
+        return useMonitor(Op.TOKEN, ref, Reply.EMPTY).number();
     }
 
     @Override
@@ -320,7 +307,7 @@ public final class ThreadRuntime implements Threads {
         Strand strand = strands.get();
         if (strand != null && strand.death == null) {
             try {
-                strand.site.saves.unlocked.checkpoint(strand);
+                Wiring.of(strand).unlocked.checkpoint(strand);
                 strand.resume();
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(strand.death).thrown = false; // let it unlock; its next poll or call throws
@@ -335,7 +322,7 @@ public final class ThreadRuntime implements Threads {
             try (var _ = loop.lock()) {
                 strand.pins += change;
                 if (strand.pins <= 0) {
-                    strand.site.cells.unpinAll(strand);
+                    Wiring.of(strand).cells.unpinAll(strand);
                 }
             }
         }
@@ -366,7 +353,7 @@ public final class ThreadRuntime implements Threads {
             strand.death.error = null;
         }
         // A dead thread's handlers may still speak, but not of what could be lost.
-        if (strand.death == null || !strand.site.causality.hasNothingOpen(strand, frame.cell)) {
+        if (strand.death == null || !Wiring.of(strand).causality.hasNothingOpen(strand, frame.cell)) {
             strand.await(() -> true);
         }
         frame.exposed = true;

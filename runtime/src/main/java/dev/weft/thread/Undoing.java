@@ -11,9 +11,13 @@ import java.util.function.ToLongFunction;
  */
 final class Undoing {
     private final Site site;
+    private final Application app;
+    private final Cells cells;
 
-    Undoing(Site site) {
+    Undoing(Site site, Application app, Cells cells) {
         this.site = site;
+        this.app = app;
+        this.cells = cells;
     }
 
     /**
@@ -74,7 +78,7 @@ final class Undoing {
             }
         } catch (RuntimeException | Error e) {
             try (var _ = site.loop.lock()) {
-                site.cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
+                cells.discard(cell, "the saved state of " + cell.ref + " could not be put back: " + e);
             }
         }
     }
@@ -85,7 +89,7 @@ final class Undoing {
         if (Updates.anyLocksItsContainer(cell)) {
             return !failAll(saver, Updates.of(cell));
         }
-        Changes changes = new Changes(cell, site.app.compare(body, state));
+        Changes changes = new Changes(cell, app.compare(body, state));
         boolean holdGoes = cell.holder == saver;
         long kept = holdGoes || cell.holder == null || cell.holder.death != null ? 0 : changes.ofHolder();
         List<Frame> losers = new ArrayList<>();
@@ -103,11 +107,11 @@ final class Undoing {
                 stopTasks(cell);
             }
         }
-        if (site.app.hasCaches(body) && changes.diff.differing(undone) != 0) {
+        if (app.hasCaches(body) && changes.diff.differing(undone) != 0) {
             giveUp(cell, saver);
             return true;
         }
-        long replaced = site.app.restore(body, state, ~undone);
+        long replaced = app.restore(body, state, ~undone);
         try (var _ = site.loop.lock()) {
             failAll(
                     saver,
@@ -145,7 +149,7 @@ final class Undoing {
             for (Frame frame : frames) {
                 if (frame.strand != saver) {
                     any = true;
-                    site.fence.kill(frame.strand, "it was inside " + frame.cell.ref + " when writes there were undone");
+                    frame.strand.kill("it was inside " + frame.cell.ref + " when writes there were undone");
                 }
             }
         }
@@ -160,7 +164,7 @@ final class Undoing {
             for (Frame frame : cell.frames()) {
                 if (frame.group == group) {
                     Watches.begin(frame);
-                    site.fence.kill(frame.strand, "it was a task of a hold of " + cell.ref + " that was undone");
+                    frame.strand.kill("it was a task of a hold of " + cell.ref + " that was undone");
                 }
             }
         }
@@ -172,8 +176,7 @@ final class Undoing {
             cell.discarded = true;
             for (Strand occupant : cell.occupants()) {
                 if (occupant != saver) {
-                    site.fence.kill(
-                            occupant, "writes to " + cell.ref + " were undone, and its transient fields start again");
+                    occupant.kill("writes to " + cell.ref + " were undone, and its transient fields start again");
                 }
             }
         }

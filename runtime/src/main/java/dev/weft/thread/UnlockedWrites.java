@@ -15,11 +15,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnlockedWrites {
     private final Site site;
+    private final Application app;
     private final Saves saves;
+    private final Undoing undoing;
+    private final Meters meters;
 
-    UnlockedWrites(Site site, Saves saves) {
+    UnlockedWrites(Site site, Application app, Saves saves, Undoing undoing, Meters meters) {
         this.site = site;
+        this.app = app;
         this.saves = saves;
+        this.undoing = undoing;
+        this.meters = meters;
     }
 
     /** The frame begins, or goes on after a pause or a release. */
@@ -108,16 +114,6 @@ final class UnlockedWrites {
         Frame frame = strand.frame;
         if (frame != null && !frame.paused) {
             pause(frame);
-        }
-    }
-
-    /** Takes the monitor of the frame's own object. A refused release must not undo what the frame wrote before. */
-    void enterOwn(Frame frame) {
-        try {
-            calling(frame.strand);
-            site.monitors.enter(frame.strand, frame.cell);
-        } finally {
-            resumed(frame.strand);
         }
     }
 
@@ -238,7 +234,7 @@ final class UnlockedWrites {
             Map<Integer, @Nullable Object> values = plainAssignments(cell);
             if (values != null) {
                 Snapshots.thaw(cell);
-                byte[] state = site.app.compare(frame.body(), last).save(0, values);
+                byte[] state = app.compare(frame.body(), last).save(0, values);
                 cover(List.of(frame));
                 return state;
             }
@@ -261,7 +257,7 @@ final class UnlockedWrites {
                 return false;
             }
             Snapshots.freezeReferences(saver, cell);
-            return site.app.compare(frame.body(), last).fieldsWith(log.targets(), 0, frame.touched()) == 0;
+            return app.compare(frame.body(), last).fieldsWith(log.targets(), 0, frame.touched()) == 0;
         }
 
         /** What the call has assigned, if that is all that it did and saving it needs no look at the live state. */
@@ -282,14 +278,14 @@ final class UnlockedWrites {
                     }
                 }
                 Map<Integer, @Nullable Object> values = hold.valuesOf(assigned);
-                boolean plain = values.values().stream().allMatch(site.app::isPlain);
+                boolean plain = values.values().stream().allMatch(app::isPlain);
                 return plain && SharedHold.fieldsOf(values) == assigned ? values : null;
             }
         }
 
         private byte[] besideHolder(Cell cell, byte[] last) {
             Updates.requireReadable(cell);
-            Changes changes = new Changes(cell, site.app.compare(frame.body(), last));
+            Changes changes = new Changes(cell, app.compare(frame.body(), last));
             Changes.Unsaved own = changes.ofCallAndNeighbours(frame);
             if (own.all() == 0) {
                 cover(own.frames());
@@ -313,16 +309,16 @@ final class UnlockedWrites {
             Strand saver = frame.strand;
             try (var _ = site.loop.lock()) {
                 if (cell.holder != null && (cell.holder.death != null || cell.holdIsVoid)) {
-                    site.fence.kill(saver, "it changed what a failed holder of " + cell.ref + " had changed");
+                    saver.kill("it changed what a failed holder of " + cell.ref + " had changed");
                 } else if (cell.holder != null) {
                     saver.deps = saver.deps.union(cell.holder.inherited); // as the holder's own save would
                 }
             }
             saver.checkAlive();
             byte[] state = saves.whole(saver, cell);
-            site.app.savedWithHolder(frame.body(), contested);
+            app.savedWithHolder(frame.body(), contested);
             try (var _ = site.loop.lock()) {
-                site.meters.savedWithHolder();
+                meters.savedWithHolder();
             }
             return state;
         }
@@ -335,7 +331,7 @@ final class UnlockedWrites {
 
         @Override
         public void refused(Strand saver, Cell cell) {
-            saves.undoing.undoCall(frame);
+            undoing.undoCall(frame);
         }
     }
 }

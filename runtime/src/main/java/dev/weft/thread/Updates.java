@@ -29,9 +29,13 @@ final class Updates {
     }
 
     private final Site site;
+    private final Application app;
+    private final Cells cells;
 
-    Updates(Site site) {
+    Updates(Site site, Application app, Cells cells) {
         this.site = site;
+        this.app = app;
+        this.cells = cells;
     }
 
     /** The frames that are in an update. For the saver, while the object is frozen. */
@@ -121,12 +125,9 @@ final class Updates {
     /** A dead thread's error has ended an update midway. Outside a hold, no undoing would come before the next save. */
     void brokenOff(Frame frame, Update update) {
         byte[] state = frame.cell.state();
-        if (update.tears
-                && !frame.isInHold()
-                && state != null
-                && site.app.wasPart(frame.body(), state, update.container)) {
+        if (update.tears && !frame.isInHold() && state != null && app.wasPart(frame.body(), state, update.container)) {
             try (var _ = site.loop.lock()) {
-                site.cells.discard(frame.cell, "a thread failed in the middle of an update in " + frame.cell.ref);
+                cells.discard(frame.cell, "a thread failed in the middle of an update in " + frame.cell.ref);
             }
         }
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the state until that is saved; what it had changed until then is found by comparing. Whoever is not watched counts as
  * having changed all that it has marked, so a watch only ever spares a whole save.
  */
-final class Watches {
+final class Watches implements Frame.Observer {
     private static final int LARGE_BYTES = 64 * 1024;
 
     private final Loop loop;
@@ -36,7 +36,8 @@ final class Watches {
     }
 
     /** For the thread of a call that has no marks yet. */
-    void beginBesideHolder(Frame frame) {
+    @Override
+    public void beginBesideHolder(Frame frame) {
         try (var _ = loop.lock()) {
             if (frame.isBesideHolder()) {
                 begin(frame);
@@ -55,7 +56,8 @@ final class Watches {
         }
     }
 
-    void changing(Frame frame, @Nullable Object target) {
+    @Override
+    public void changing(Frame frame, @Nullable Object target) {
         if (frame.strand.snapshots > 0) {
             return; // the code runs for a save or an undoing
         }
@@ -75,7 +77,8 @@ final class Watches {
         }
     }
 
-    void assigning(Frame frame, long field, @Nullable Object value) {
+    @Override
+    public void assigning(Frame frame, long field, @Nullable Object value) {
         if (field < 0) {
             assigningUnseen(frame, field); // the last bit stands for many fields
         } else {
@@ -83,7 +86,8 @@ final class Watches {
         }
     }
 
-    void assigningUnseen(Frame frame, long fields) {
+    @Override
+    public void assigningUnseen(Frame frame, long fields) {
         assign(frame, fields, null, false);
     }
 

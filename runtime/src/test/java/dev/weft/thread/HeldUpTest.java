@@ -38,11 +38,12 @@ class HeldUpTest {
             assertThat(((Message.Dead) node.next(Message.Dead.class)).thread()).isEqualTo(caller.thread());
             node.awaitTicks(3);
             assertThat(node.reports).contains(fence);
-            node.underLock(site -> assertThat(site.strands).containsKey(caller.thread()));
+            node.underLock(
+                    wiring -> assertThat(wiring.strands.get(caller.thread())).isNotNull());
 
             node.hear(new Message.Stopped(caller.thread(), false));
             node.awaitTicks(3);
-            node.underLock(site -> assertThat(site.strands).isEmpty());
+            node.underLock(wiring -> assertThat(wiring.strands.values()).isEmpty());
         }
     }
 
@@ -136,9 +137,9 @@ class HeldUpTest {
             Threads.Outcome slow = node.call();
             node.awaitTicks(1);
 
-            node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = true);
+            node.underLock(wiring -> Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).repairing = true);
             assertThat(ended(node.call()).thrown()).hasMessageContaining("held up");
-            node.underLock(site -> Objects.requireNonNull(site.cells.get(LoneNode.COUNTER)).repairing = false);
+            node.underLock(wiring -> Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).repairing = false);
             result.complete((byte) 7);
             assertThat(ended(slow).value()).isEqualTo((byte) 7);
         }

@@ -85,7 +85,7 @@ class InheritedWritesTest {
 
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
         node.method = frame -> {
-            node.underLock(site -> site.cells.use(frame.cell)); // an idle object forgets its visitors
+            node.underLock(wiring -> wiring.cells.use(frame.cell)); // an idle object forgets its visitors
             return 0;
         };
         ended(node.call());

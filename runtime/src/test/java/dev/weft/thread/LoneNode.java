@@ -46,7 +46,7 @@ final class LoneNode implements AutoCloseable {
         volatile byte value;
     }
 
-    final Threads threads;
+    final ThreadRuntime threads;
 
     /** What each call runs in the counter. Its result is the call's. */
     volatile Function<Frame, Byte> method = frame -> ((Counter) frame.body()).value;
@@ -62,7 +62,7 @@ final class LoneNode implements AutoCloseable {
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final BlockingQueue<Message> toPeer = new LinkedBlockingQueue<>();
-    private final Site site;
+    private final Wiring wiring;
     private long primary = SELF;
     private long epoch = 10;
     private long stableUpTo = Long.MAX_VALUE;
@@ -120,14 +120,14 @@ final class LoneNode implements AutoCloseable {
                     _ -> application());
             listeners.forEach(Membership.Listener::joined);
             threads = runtime;
-            site = Objects.requireNonNull(runtime.site());
-            site.ledger.advanced(0);
+            wiring = Objects.requireNonNull(runtime.wiring());
+            wiring.ledger.advanced(0);
         }
     }
 
     private boolean send(long to, Message message) {
         if (to == SELF && message instanceof Message.Heartbeat) {
-            loop.execute(() -> site.receive(SELF, message));
+            loop.execute(() -> wiring.receive(SELF, message));
             return true;
         }
         return toPeer.add(message);
@@ -144,7 +144,7 @@ final class LoneNode implements AutoCloseable {
             case "read" -> stored;
             case "write" -> {
                 stored = (byte[]) arguments[2];
-                loop.execute(() -> site.ledger.advanced(0));
+                loop.execute(() -> wiring.ledger.advanced(0));
                 yield Stamp.of(1, ++written);
             }
             case "saved" -> Stamp.of(1, Math.min(written, lastSavable));
@@ -218,22 +218,22 @@ final class LoneNode implements AutoCloseable {
         }
     }
 
-    void underLock(Consumer<Site> action) {
+    void underLock(Consumer<Wiring> action) {
         try (var _ = loop.lock()) {
-            action.accept(site);
+            action.accept(wiring);
         }
     }
 
     void kill(ThreadId thread) {
         try (var _ = loop.lock()) {
-            site.fence.kill(Objects.requireNonNull(site.strands.get(thread)), "by the test");
+            Objects.requireNonNull(wiring.strands.get(thread)).kill("by the test");
         }
     }
 
     /** Makes the peer the shard's primary. If the counter is in use, it stays here on loan. */
     void handOver() {
         try (var _ = loop.lock()) {
-            site.loans.handOver(0);
+            wiring.loans.handOver(0);
             primary = PEER;
         }
     }
@@ -243,7 +243,7 @@ final class LoneNode implements AutoCloseable {
         try (var _ = loop.lock()) {
             stableUpTo = Math.min(epoch, stableUpTo);
             epoch++;
-            site.viewChanged(site.view(), site.view());
+            wiring.viewChanged(wiring.site.view(), wiring.site.view());
             return epoch;
         }
     }
@@ -259,7 +259,7 @@ final class LoneNode implements AutoCloseable {
     void endBarrier() {
         try (var _ = loop.lock()) {
             stableUpTo = Long.MAX_VALUE;
-            site.viewChanged(site.view(), site.view());
+            wiring.viewChanged(wiring.site.view(), wiring.site.view());
         }
     }
 
@@ -267,7 +267,7 @@ final class LoneNode implements AutoCloseable {
     void holdSaves(boolean hold) {
         try (var _ = loop.lock()) {
             lastSavable = hold ? written : Long.MAX_VALUE;
-            site.ledger.advanced(0);
+            wiring.ledger.advanced(0);
         }
     }
 
@@ -299,7 +299,7 @@ final class LoneNode implements AutoCloseable {
 
     void hear(Message message) {
         try (var _ = loop.lock()) {
-            site.receive(PEER, message);
+            wiring.receive(PEER, message);
         }
     }
 
@@ -317,7 +317,7 @@ final class LoneNode implements AutoCloseable {
     @Override
     public void close() {
         try (var _ = loop.lock()) {
-            site.expel("the test is over");
+            wiring.expel("the test is over");
         }
         loop.close();
         assertThat(bug).isNotDone();

@@ -61,8 +61,8 @@ class OverlappedSavesTest {
                 node.threads.start(
                         null,
                         () -> {
-                            node.underLock(site -> {
-                                Strand strand = site.runtime.strand();
+                            node.underLock(wiring -> {
+                                Strand strand = node.threads.strand();
                                 strand.deps = unsaved;
                                 strand.contended = holds ? 1 : 0;
                             });
@@ -86,7 +86,7 @@ class OverlappedSavesTest {
             prepareUnsavedWrite(node);
             callHoldingAMonitor(node, VISITOR);
             long stamp = ((Return) node.next(Return.class)).baggage().deps().stamp(0);
-            node.underLock(site -> assertThat(site.cells.get(COUNTER)).isNull());
+            node.underLock(wiring -> assertThat(wiring.cells.get(COUNTER)).isNull());
 
             node.method = frame -> ((Counter) frame.body()).value;
             callHoldingAMonitor(node, new ThreadId(PEER, 2));

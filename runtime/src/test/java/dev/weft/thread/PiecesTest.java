@@ -47,8 +47,8 @@ class PiecesTest {
         for (int i = 0; i < Pieces.WINDOW; i++) {
             arrived.writeBytes(((Piece) next()).bytes());
         }
-        node.underLock(site -> {
-            var _ = site.interrupts.send(slow.thread(), Deps.NONE);
+        node.underLock(wiring -> {
+            var _ = wiring.interrupts.send(slow.thread(), Deps.NONE);
         });
         call(new byte[] {7});
         assertThat(((Call) next()).payload()).containsExactly(7);

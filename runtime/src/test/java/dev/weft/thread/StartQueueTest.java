@@ -21,22 +21,23 @@ class StartQueueTest {
         List<StartQueue.Ticket> tickets = new ArrayList<>();
         CompletableFuture<Boolean> last = new CompletableFuture<>();
         try (LoneNode node = new LoneNode()) {
-            node.underLock(site -> {
-                Strand living = site.origin.attach();
-                Strand dead = site.origin.attach();
+            node.underLock(wiring -> {
+                Strand living = wiring.origin.attach();
+                Strand dead = wiring.origin.attach();
                 for (int i = 0; i < STARTERS; i++) {
                     int number = i;
-                    tickets.add(new StartQueue.Ticket(i == DEAD ? dead : living, site.loop.nanoTime(), here -> {
+                    tickets.add(wiring.origin.waiting
+                    .new Ticket(i == DEAD ? dead : living, wiring.site.loop.nanoTime(), () -> {
                         made.add(number);
-                        return here.origin.start(
+                        return wiring.origin.start(
                                 null, () -> number == STARTERS - 1 && last.complete(true), _ -> Reply.EMPTY, 0);
                     }));
                     assertThat(tickets.getLast().getAsBoolean()).isFalse();
                 }
-                assertThat(site.origin.admits()).as("a newcomer may pass").isFalse();
-                site.origin.queued(1_000);
+                assertThat(wiring.origin.admits()).as("a newcomer may pass").isFalse();
+                wiring.origin.queued(1_000);
                 dead.thread = null;
-                site.fence.kill(dead, "by the test");
+                dead.kill("by the test");
             });
             last.join();
             node.underLock(_ -> assertThat(tickets).allMatch(StartQueue.Ticket::getAsBoolean));

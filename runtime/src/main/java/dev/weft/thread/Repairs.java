@@ -1,0 +1,52 @@
+package dev.weft.thread;
+
+/** Takes an object back to its last version that depends on no lost record; see {@link Causality}. */
+final class Repairs {
+    private final Ledger ledger;
+    private final Causality causality;
+    private final Cells cells;
+    private final Rollbacks rollbacks;
+
+    Repairs(Ledger ledger, Causality causality, Cells cells, Rollbacks rollbacks) {
+        this.ledger = ledger;
+        this.causality = causality;
+        this.cells = cells;
+        this.rollbacks = rollbacks;
+    }
+
+    /** If the cell has seen a lost record: fails the threads that saw it too, and undoes the void versions. */
+    void repair(Cell cell) {
+        if (cell.lent.any(ledger.lost)) {
+            cell.seen = cell.seen.union(cell.lent);
+            cell.lent = cell.lent.filter((shard, stamp) -> !ledger.lost.keeps(shard, stamp));
+        }
+        if (cell.repairing || !cell.seen.any(ledger.lost)) {
+            return;
+        }
+        cell.repairing = true;
+        cells.use(cell);
+        for (Strand occupant : cell.occupants()) {
+            if (occupant.activeIn == cell) {
+                occupant.deps = occupant.deps.union(cell.seen);
+            }
+            causality.killIfVoid(occupant);
+        }
+        Deps[] undone = {Deps.NONE};
+        Runnable dropVoidVersions = () -> {
+            undone[0] = cell.seen.filter(ledger.lost);
+            if (cell.borrowed && undone[0].any((shard, _) -> shard == cell.shard)) {
+                // No patch undoes the object's own record, so only its primary knows the state.
+                cells.discard(cell, "a write to " + cell.ref + " was lost when the node of its shard failed");
+            }
+            if (cell.history != null) {
+                cell.history = cell.history.without(ledger.lost);
+            }
+        };
+        rollbacks.undo(cell, () -> Saves.ALL, dropVoidVersions, _ -> {
+            cell.seen = cell.seen.beyond(undone[0]);
+            cell.repairing = false;
+            cell.wakeSleepers();
+            cells.leave(cell);
+        });
+    }
+}

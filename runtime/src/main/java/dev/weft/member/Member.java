@@ -14,8 +14,8 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
 import dev.weft.store.LogStore;
 import dev.weft.thread.Census;
+import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.MonitorNames;
-import dev.weft.thread.OutOfMemory;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.weave.AppLoader;
 import java.io.IOException;
@@ -61,7 +61,7 @@ public final class Member implements AutoCloseable {
         membership = layers.membership();
         MonitorNames names = new MonitorNames(options.config().credentials().secret());
         threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
-            space = new ObjectSpace(app, OutOfMemory.guard(runtime), options.name(), known);
+            space = new ObjectSpace(app, GuardedThreads.around(runtime), options.name(), known);
             space.install();
             return space.application();
         });

@@ -96,14 +96,14 @@ final class HeadRequests {
         if (waiting != null && strand.thread != null) {
             waiting.questions.forEach(question -> serve(strand, question));
             if (waiting.unpark) {
-                JavaThreads.givePermit(strand.thread);
+                Permits.give(strand.thread);
             }
         }
     }
 
     private void serve(Strand strand, ToHead request) {
         if (request.isUnpark()) {
-            JavaThreads.givePermit(Objects.requireNonNull(strand.thread));
+            Permits.give(Objects.requireNonNull(strand.thread));
         } else {
             Status status = statusOf(strand);
             HeadStatus answer = new HeadStatus(request.question(), status.state(), status.interrupted());

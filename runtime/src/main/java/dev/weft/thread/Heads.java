@@ -34,7 +34,7 @@ final class Heads {
         int progressMillis = heartbeats.leaving(strand);
         return new Baggage(
                 strand.clearInterrupt(),
-                JavaThreads.takePermit(),
+                Permits.take(),
                 strand.loading,
                 progressMillis,
                 strand.contended,
@@ -58,7 +58,7 @@ final class Heads {
         strand.loading = baggage.loading();
         heartbeats.arrived(strand, baggage.progressMillis());
         if (baggage.permit()) {
-            JavaThreads.givePermit(Objects.requireNonNull(strand.thread));
+            Permits.give(Objects.requireNonNull(strand.thread));
         }
         if (baggage.interrupted()) {
             strand.raise();

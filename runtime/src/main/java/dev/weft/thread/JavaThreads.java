@@ -10,15 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a {@link Thread} stand for its logical thread, wherever the head is: its state, its interrupt status and its
  * permit for {@link LockSupport}. Each method works for any Java thread, also in a process that is in no cluster.
- *
- * <p>The runtime parks threads too, and a park takes the JDK's permit, whoever gave it. So the application's permits are
- * also noted here, where only its own parks take them.
  */
 public final class JavaThreads {
     /** The runtime's own threads are found through their scheduler instead, which costs a call nothing. */
     private static final ThreadMap<Strand> ORDINARY = new ThreadMap<>();
-
-    private static final ThreadMap<Thread> PERMITS = new ThreadMap<>();
 
     private JavaThreads() {}
 
@@ -77,12 +72,12 @@ public final class JavaThreads {
     public static void unpark(Thread thread) {
         Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
         if (strand == null) {
-            givePermit(thread);
+            Permits.give(thread);
             return;
         }
         try (var _ = strand.site.loop.lock()) {
             if (strand.head || strand.thread != thread || strand.death != null) {
-                givePermit(thread);
+                Permits.give(thread);
             } else {
                 Wiring.of(strand).interrupts.requests.receive(ToHead.unpark(strand.id));
             }
@@ -91,22 +86,12 @@ public final class JavaThreads {
 
     /** Runs one of the JDK's parks, which returns at once if the application has given the thread a permit. */
     public static void park(Runnable jdkPark) {
-        if (takePermit()) {
+        if (Permits.take()) {
             LockSupport.unpark(Thread.currentThread());
             jdkPark.run();
         } else {
             jdkPark.run();
-            takePermit();
+            Permits.take();
         }
-    }
-
-    static void givePermit(Thread thread) {
-        PERMITS.put(thread, thread);
-        LockSupport.unpark(thread);
-    }
-
-    /** Takes the calling thread's permit from the application, if it has one. */
-    static boolean takePermit() {
-        return PERMITS.remove(Thread.currentThread());
     }
 }

@@ -6,6 +6,7 @@ import dev.weft.thread.Message.AskBusy;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
 import dev.weft.thread.Message.Unjoin;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,10 @@ final class Joins {
     private final Site site;
     private final Strands strands;
     private final Map<Long, Query> open = new LinkedHashMap<>();
+
+    /** The questions that {@link #watch} has asked. */
+    private final Map<Strand, Query> watches = new HashMap<>();
+
     private long lastNumber;
 
     Joins(Site site, Strands strands) {
@@ -64,10 +69,12 @@ final class Joins {
 
     /** A strand that holds an application lock between calls is in no footprint, so it watches its origin. */
     void watch(Strand strand) {
-        if (strand.watch == null) {
-            strand.watch = ask(strand.id, false);
-            var _ = strand.watch.reply.thenRun(() -> {
-                if (strand.pins > 0 && strands.get(strand.id) == strand) {
+        if (!watches.containsKey(strand)) {
+            Query query = ask(strand.id, false);
+            watches.put(strand, query);
+            var _ = query.reply.whenComplete((_, expelled) -> {
+                watches.remove(strand);
+                if (expelled == null && strand.pins > 0 && strands.get(strand.id) == strand) {
                     strand.kill("it ended or failed while it held a lock on " + site.nameOf(site.self));
                 }
             });
@@ -76,9 +83,9 @@ final class Joins {
 
     /** Otherwise a long-lived thread would leave a question here, and at its origin, for each lock that it ever took. */
     void unwatch(Strand strand) {
-        if (strand.watch != null) {
-            cancel(strand.watch);
-            strand.watch = null;
+        Query query = watches.isEmpty() ? null : watches.remove(strand);
+        if (query != null) {
+            cancel(query);
         }
     }
 

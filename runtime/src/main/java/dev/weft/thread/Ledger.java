@@ -38,20 +38,8 @@ final class Ledger {
         OPEN
     }
 
-    /** One strand's wait for some records. It counts while it is the strand's {@link Strand#vigil}. */
-    static final class Vigil {
-        private final Strand strand;
-        private final long sinceNanos;
-        private int open;
-
-        private Vigil(Strand strand, long sinceNanos) {
-            this.strand = strand;
-            this.sinceNanos = sinceNanos;
-        }
-    }
-
     /** A strand of this member, or else another member, that waits for a record's fate. */
-    private record Watcher(long stamp, @Nullable Vigil vigil, long member, boolean asks)
+    private record Watcher(long stamp, @Nullable SaveWait vigil, long member, boolean asks)
             implements Comparable<Watcher> {
         @Override
         public int compareTo(Watcher other) {
@@ -216,9 +204,9 @@ final class Ledger {
         }
         if (strand.vigil == null) {
             long now = site.loop.nanoTime();
-            Vigil vigil = new Vigil(strand, now);
+            SaveWait vigil = new SaveWait(strand, now, records.size());
             strand.vigil = vigil;
-            vigil.open = records.size();
+
             for (int i = 0; i < records.size(); i++) {
                 int shard = records.shard(i);
                 long stamp = records.stamp(i);
@@ -397,7 +385,7 @@ final class Ledger {
         while (!watch.watchers.isEmpty()) {
             Watcher first = watch.watchers.element();
             Fate fate = fate(shard, first.stamp);
-            Vigil vigil = first.vigil;
+            SaveWait vigil = first.vigil;
             if (fate == Fate.OPEN) {
                 if (first.asks) {
                     ask(shard, watch, first.stamp);
@@ -409,7 +397,7 @@ final class Ledger {
                 if (site.serves(shard)) {
                     answer(first.member, shard, Stamp.term(first.stamp));
                 }
-            } else if ((--vigil.open == 0 || fate == Fate.LOST) && vigil.strand.vigil == vigil) {
+            } else if (vigil.decided(fate == Fate.LOST)) {
                 vigil.strand.vigil = null;
                 vigil.strand.wake();
             }
@@ -478,7 +466,7 @@ final class Ledger {
         }
     }
 
-    private boolean isOver(Vigil vigil, int shard, long now) {
+    private boolean isOver(SaveWait vigil, int shard, long now) {
         if (vigil.strand.vigil != vigil || vigil.strand.death != null) {
             return true;
         }

@@ -152,9 +152,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Nullable
     Set<Cell> pinned;
 
-    /** See {@link Joins#watch}. */
-    Joins.@Nullable Query watch;
-
     long[] raised = Baggage.NONE;
     long[] anchors = Baggage.NONE;
 
@@ -167,7 +164,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     /** See {@link Causality}. */
     Deps deps = Deps.NONE;
 
-    Ledger.@Nullable Vigil vigil;
+    /** Set while the strand is parked until some records are saved. */
+    @Nullable
+    SaveWait vigil;
 
     /** Interrupts that came by while the head was elsewhere. */
     @Nullable

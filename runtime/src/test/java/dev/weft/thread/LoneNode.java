@@ -161,6 +161,7 @@ final class LoneNode implements AutoCloseable {
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit" -> null;
+            case "context" -> ThreadContext.NONE;
             case "wasPart" -> arguments[2] == arguments[0];
             case "restore" -> {
                 if (restoreFails) {

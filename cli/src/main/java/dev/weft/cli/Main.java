@@ -39,6 +39,7 @@ public final class Main {
             ThreadsCommand.class,
             StackCommand.class,
             LocksCommand.class,
+            SlowCommand.class,
             DeadlocksCommand.class,
             InterventionCommand.Interrupt.class,
             InterventionCommand.Kill.class,

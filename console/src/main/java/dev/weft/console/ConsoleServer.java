@@ -6,6 +6,8 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.config.HttpTokens;
+import dev.weft.inspect.CallTime;
+import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.ThreadState;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
@@ -13,6 +15,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.survey.Deadlocks;
 import dev.weft.survey.Intervention;
 import dev.weft.survey.LockList;
+import dev.weft.survey.SlowCalls;
 import dev.weft.survey.StitchedStack;
 import dev.weft.survey.Surveyor;
 import dev.weft.survey.ThreadList;
@@ -145,6 +148,7 @@ public final class ConsoleServer implements AutoCloseable {
         router.route("GET", "/v1/overview", _ -> Response.json(Overview.of(surveyor.begin())));
         router.route("GET", "/v1/deadlocks", _ -> Response.json(Deadlocks.of(surveyor.begin())));
         router.route("GET", "/v1/locks", this::locks, "object", "limit");
+        router.route("GET", "/v1/slow", this::slow, "by", "minutes", "limit");
         router.route("GET", "/v1/threads", this::threads, "name", "minAgeSeconds", "state", "object", "limit");
         router.route(
                 "GET",
@@ -160,6 +164,14 @@ public final class ConsoleServer implements AutoCloseable {
     private Response locks(Request request) throws InterruptedException {
         int limit = request.number("limit", 20, ThreadList.MAX_LIMIT);
         return Response.json(LockList.of(surveyor.begin(), request.text("object"), limit));
+    }
+
+    private Response slow(Request request) throws InterruptedException {
+        String by = request.text("by");
+        CallTime.Rank rank = by.isEmpty() ? CallTime.Rank.OWN : CallTime.Rank.parse(by);
+        int minutes = request.number("minutes", 5, RecentCalls.MINUTES);
+        int limit = request.number("limit", 10, ThreadList.MAX_LIMIT);
+        return Response.json(SlowCalls.of(surveyor.begin(), rank, minutes, limit));
     }
 
     private Response threads(Request request) throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.weft.console;
 
 import dev.weft.inspect.Histogram;
+import dev.weft.inspect.MethodTotals;
 import dev.weft.inspect.Metric;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Vitals;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -87,11 +89,13 @@ final class Prometheus {
         GaugeSnapshot.Builder up =
                 GaugeSnapshot.builder().name("weft_member_up").help("1 if the member answered.");
         Set<String> names = new HashSet<>();
+        Map<Long, Labels> labelsOf = new HashMap<>();
         for (MemberInfo member : survey.status().members()) {
             Profile profile = member.profile();
             // Clients may share a name.
             String name = names.add(profile.title()) ? profile.name() : profile.name() + "#" + member.incarnation();
             Labels labels = Labels.of("member", name, "role", Overview.role(profile));
+            labelsOf.put(member.incarnation(), labels);
             Vitals vitals = answers.get(member.incarnation());
             up.dataPoint(new GaugeDataPointSnapshot(vitals == null ? 0 : 1, labels, null));
             if (vitals != null) {
@@ -102,9 +106,14 @@ final class Prometheus {
         for (Metric metric : Metric.values()) {
             families.add(metric.isCounter() ? counter(metric) : gauge(metric));
         }
-        histogram("weft_call_seconds", "A sample of calls, from arrival to return.", Vitals::calls);
+        histogram("weft_call_seconds", "Calls, from arrival to return.", Vitals::calls);
         histogram("weft_thread_seconds", "Started threads, from start to end.", Vitals::threads);
         histogram("weft_lock_wait_seconds", "Stays in a monitor's queue.", Vitals::lockWaits);
+        MethodMetrics methods = new MethodMetrics();
+        for (Survey.From<MethodTotals> answer : survey.askAll(new Query.Methods(), MethodTotals::read)) {
+            methods.add(Objects.requireNonNull(labelsOf.get(answer.member())), answer.row());
+        }
+        families.addAll(methods.families());
     }
 
     private void gauge(String name, String help, long value) {

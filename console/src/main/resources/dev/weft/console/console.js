@@ -168,6 +168,33 @@ function drawLocks({locks, hottest}) {
     [brief('object', hot.object), count(hot.callsPerSecond), count(hot.queuedPerSecond)]), 'No object is busy.');
 }
 
+// A bar's length is the total time, beside the longest in its table.
+function bar(millis, longest) {
+  const parts = {own: millis.own, onward: millis.onward, lock: millis.lock, wait: millis.waiting};
+  const element = make('div', 'bar', ...Object.entries(parts).map(([name, part]) => {
+    const piece = make('span', name);
+    piece.style.width = `${100 * part / longest}%`;
+    return piece;
+  }));
+  element.title = Object.entries(parts).map(([name, part]) => `${name} ${time(part)}`).join(', ');
+  return element;
+}
+
+function drawSlow({by, methods, slowest}) {
+  const shown = millis => millis === 0 ? '–' : time(millis);
+  const longest = times => Math.max(...times.map(millis => millis.total));
+  const longestMean = longest(methods.map(method => method.meanMillis));
+  table('methods', ['Method, mean times', '#Calls', '#Own', '#Onward', '#Lock', '#Wait', ''], methods.map(({type, method, calls, meanMillis: mean}) => [
+    brief('object', `${type}.${method}`), count(calls), ...[mean.own, mean.onward, mean.lock, mean.waiting].map(shown),
+    bar(mean, longestMean)]), `No call with any ${by} time has ended lately.`);
+  const longestCall = longest(slowest.map(call => call.millis));
+  const ranked = by === 'total' ? 'own' : by;
+  table('slowest', ['Slowest calls', `#${ranked[0].toUpperCase()}${ranked.slice(1)}`, '#Total', '', 'On', 'Thread', '#Ago'], slowest.map(call => [
+    brief('object', `${call.type}[${call.key}].${call.method}`), shown(call.millis[ranked === 'wait' ? 'waiting' : ranked]),
+    time(call.millis.total), bar(call.millis, longestCall), call.member, threadLink(call.thread), time(call.agoMillis)]),
+    `No call has had over 1 ms of ${by} time.`);
+}
+
 function drawThreads({threads, matching}) {
   $('matching').textContent = `${count(threads.length)} of ${count(matching)}`;
   table('threads', ['ID', 'Name', 'State', 'On', 'Object', '#Locks', '#Age'], threads.map(thread => [
@@ -231,14 +258,16 @@ function showTrouble(lines) {
   Object.assign($('trouble'), {hidden: lines.length === 0, textContent: [...new Set(lines)].join('\n')});
 }
 
-// Each of these makes every member look at all its threads, so they are asked for less often than the counters.
+// Most of these make every member look at all its threads, so they are asked for less often than the counters.
 async function scan() {
   nextScan = performance.now() + SCAN_MILLIS;
-  const [deadlocks, locks, threads] = await Promise.all([api('deadlocks'), api('locks?limit=5'), api(`threads?${threadQuery()}`)]);
+  const [deadlocks, locks, threads, slow] = await Promise.all([
+    api('deadlocks'), api('locks?limit=5'), api(`threads?${threadQuery()}`), api(`slow?by=${$('by').value}&minutes=${$('minutes').value}`)]);
+  drawSlow(slow);
   drawDeadlocks(deadlocks);
   drawLocks(locks);
   drawThreads(threads);
-  missingFromScan = [deadlocks, locks, threads].flatMap(report => report.coverage.missing);
+  missingFromScan = [deadlocks, locks, threads, slow].flatMap(report => report.coverage.missing);
 }
 
 async function refresh() {
@@ -284,7 +313,7 @@ $('search').addEventListener('change', () => {
     choose(text);
   }
 });
-for (const filter of ['search', 'state']) $(filter).addEventListener('input', () => nextScan = 0);
+for (const filter of ['search', 'state', 'by', 'minutes']) $(filter).addEventListener('input', () => nextScan = 0);
 $('interrupt').addEventListener('click', () => act('interrupt'));
 $('kill').addEventListener('click', () => act('kill'));
 poll();

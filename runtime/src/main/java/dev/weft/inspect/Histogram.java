@@ -34,7 +34,7 @@ public final class Histogram implements Writable {
 
     public void add(long nanos) {
         counts[Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(nanos >> FIRST_SHIFT))]++;
-        sumMicros += nanos / 1_000;
+        sumMicros += (nanos + 500) / 1_000;
     }
 
     public void addAll(Histogram other) {

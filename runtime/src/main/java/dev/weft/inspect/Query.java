@@ -30,6 +30,8 @@ public sealed interface Query extends Writable {
             case 4 -> new Queues();
             case 5 -> new Measure();
             case 6 -> new Interrupt(ThreadId.read(in));
+            case 7 -> new Methods();
+            case 8 -> new Recent(in.count(), CallTime.Rank.parse(in.string()));
             default -> throw new IllegalArgumentException("unknown query " + tag);
         };
     }
@@ -87,6 +89,22 @@ public sealed interface Query extends Writable {
         @Override
         public void write(Out out) {
             out.u8(5);
+        }
+    }
+
+    /** A {@link MethodTotals} for each method that has been called on the member. */
+    record Methods() implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(7);
+        }
+    }
+
+    /** A {@link RecentCalls} for each minute that reaches into the last so many. */
+    record Recent(int minutes, CallTime.Rank by) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(8).varint(minutes).string(by.toString());
         }
     }
 

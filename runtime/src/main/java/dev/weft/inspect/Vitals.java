@@ -10,7 +10,7 @@ import java.util.List;
  * A member's measurements.
  *
  * @param values one for each {@link Metric}
- * @param calls a sample of calls, from arrival to return, with whatever they called and waited for
+ * @param calls every call, from arrival to return, with whatever they called and waited for
  * @param threads every started thread, from start to end
  * @param lockWaits every stay in a monitor's queue that ended with the monitor
  */

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.ClassInits;
+import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -56,18 +57,29 @@ final class ThreadHandle<V> implements LogicalThread<V> {
     @SuppressWarnings({"unchecked", "NullAway"}) // a task may return null
     private V join(long nanos) throws InterruptedException, ExecutionException, TimeoutException {
         ClassInits.requireNone();
-        Threads.Outcome outcome = started;
-        if (outcome == null) {
-            outcome = space.threads.join(id, nanos);
-        } else {
-            outcome.await(nanos);
-        }
+        Threads.Outcome outcome = await(nanos);
         byte[] reply = outcome.encoded();
         Throwable thrown = reply != null && Messages.isThrown(reply) ? space.messages.thrown(reply) : outcome.thrown();
         if (thrown != null) {
             throw new ExecutionException(thrown);
         }
         return (V) (reply == null ? outcome.value() : space.messages.value(reply));
+    }
+
+    private Threads.Outcome await(long nanos) throws InterruptedException, TimeoutException {
+        Frame frame = space.threads.frame();
+        long since = frame == null ? 0 : System.nanoTime();
+        try {
+            if (started == null) {
+                return space.threads.join(id, nanos);
+            }
+            started.await(nanos);
+            return started;
+        } finally {
+            if (frame != null) {
+                frame.joined(System.nanoTime() - since);
+            }
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.inspect.Births;
+import dev.weft.inspect.CallTime;
 import dev.weft.inspect.LockState;
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
@@ -47,6 +48,9 @@ public final class Census implements Witness {
             case Query.Locks locks -> locks(wiring, locks, answer);
             case Query.Queues _ -> queues(wiring, answer);
             case Query.Measure _ -> answerWith(wiring.meters.read(), answer);
+            case Query.Methods _ -> answerWithAll(wiring.meters.methodTotals(), answer);
+            case Query.Recent(int minutes, CallTime.Rank by) ->
+                answerWithAll(wiring.meters.recentCalls(minutes, by), answer);
             case Query.Interrupt(ThreadId thread) -> {
                 var _ = wiring.interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
             }
@@ -55,7 +59,11 @@ public final class Census implements Witness {
     }
 
     private static void answerWith(Writable row, Answer answer) {
-        answer.add(row);
+        answerWithAll(List.of(row), answer);
+    }
+
+    private static void answerWithAll(List<? extends Writable> rows, Answer answer) {
+        rows.forEach(answer::add);
         answer.end();
     }
 

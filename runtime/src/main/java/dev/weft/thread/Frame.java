@@ -148,6 +148,16 @@ public final class Frame {
         return ref;
     }
 
+    /** Its code has spent that long joining a logical thread, which counts as an onward call. */
+    public void joined(long nanos) {
+        onwardNanos += nanos;
+    }
+
+    /** How long it has queued for monitors so far. */
+    public long lockNanos() {
+        return lockNanos;
+    }
+
     public boolean isVisiting() {
         return visiting;
     }

@@ -1,17 +1,23 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.inspect.CallTime;
 import dev.weft.inspect.Histogram;
+import dev.weft.inspect.MethodName;
+import dev.weft.inspect.MethodTotals;
 import dev.weft.inspect.Metric;
+import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.Vitals;
+import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Counts what a member does. A call costs two counters; only one in about {@value #SAMPLE} reads the clock. */
+/** Counts what a member does. Every call is timed; one in about {@value #SAMPLE} counts towards the hottest objects. */
 final class Meters {
     private static final int SAMPLE = 32;
     private static final int HOTTEST = 10;
@@ -20,6 +26,7 @@ final class Meters {
     private final Strands strands;
     private final Cells cells;
     private final QueueReports queueReports;
+    private final CallTimes methods = new CallTimes();
     private final Histogram callTimes = new Histogram();
     private final Histogram threadTimes = new Histogram();
     private final Histogram queueTimes = new Histogram();
@@ -69,11 +76,23 @@ final class Meters {
             return;
         }
         calls++;
+        long now = site.loop.nanoTime();
+        callTimes.add(now - sinceNanos);
+        MethodName method = frame.method;
+        if (method != null) {
+            methods.add(
+                    method,
+                    frame.ref(),
+                    strand.id,
+                    sinceNanos,
+                    now,
+                    frame.onwardNanos,
+                    frame.lockNanos,
+                    frame.waitNanos);
+        }
         if (--untilSample == 0) {
             // Uneven gaps, so that a program's own rhythm does not decide which objects are seen.
             untilSample = 1 + Math.floorMod(HashCommon.murmurHash3(calls), 2 * SAMPLE - 1);
-            long now = site.loop.nanoTime();
-            callTimes.add(now - sinceNanos);
             called.add(frame.ref(), now);
         }
     }
@@ -132,6 +151,15 @@ final class Meters {
                                 ref.toString(), (int) Math.ceil(SAMPLE * called.perSecond(ref, now)), (int)
                                         Math.ceil(contended.perSecond(ref, now))))
                         .toList());
+    }
+
+    /** Shares the live histograms too. */
+    List<MethodTotals> methodTotals() {
+        return methods.totals();
+    }
+
+    List<RecentCalls> recentCalls(int minutes, CallTime.Rank by) {
+        return methods.recent(minutes, by, site.loop.nanoTime());
     }
 
     private long value(Metric metric) {

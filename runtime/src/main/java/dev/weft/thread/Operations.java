@@ -86,7 +86,7 @@ final class Operations {
             loans.awaitStamp(strand, cell);
         } finally {
             try (var _ = site.loop.lock()) {
-                meters.served(strand, route.frame, route.sinceNanos);
+                meters.served(strand, route.frame, route.foundNanos);
                 cells.leave(cell);
             }
         }

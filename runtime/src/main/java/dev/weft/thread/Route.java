@@ -33,6 +33,9 @@ final class Route {
     private boolean delayed;
     final long sinceNanos;
 
+    /** When it found its cell. A call is timed from then, so that a failover does not count against its method. */
+    long foundNanos;
+
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
     Route(Cells cells, Loans loans, Strand strand, Op op, Ref ref, int delayMillis) {
         this.sinceNanos = strand.site.loop.nanoTime() - delayMillis * Limits.MILLI;
@@ -125,6 +128,7 @@ final class Route {
     private long use(Cell found) {
         cells.use(found);
         cell = found;
+        foundNanos = delayed ? strand.site.loop.nanoTime() : sinceNanos;
         return strand.site.self;
     }
 

@@ -30,7 +30,7 @@ final class Visits {
     private static final String TASK = "dev.weft.objects.Errand.run";
 
     private static final List<String> RUNTIME = Stream.of(
-                    "objects", "thread", "values", "loop", "spi", "cli", "console")
+                    "objects", "thread", "values", "context", "loop", "spi", "cli", "console")
             .map(name -> "dev.weft." + name + ".")
             .toList();
 

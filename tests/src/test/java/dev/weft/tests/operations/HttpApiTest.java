@@ -168,8 +168,14 @@ class HttpApiTest {
                 Files.readString(cluster.dir().resolve("dispatcher.token")).strip());
         String thread = dispatcher.call(key, 0, body("awaitOpen", "")).field("thread");
 
-        for (String path :
-                List.of("metrics", "v1/threads", "v1/threads/" + thread, "v1/locks", "v1/deadlocks", "v1/overview")) {
+        for (String path : List.of(
+                "metrics",
+                "v1/threads",
+                "v1/threads/" + thread,
+                "v1/locks",
+                "v1/slow",
+                "v1/deadlocks",
+                "v1/overview")) {
             assertThat(dispatcher.get(path).status()).as(path).isEqualTo(403);
         }
         for (String action : List.of("kill", "interrupt")) {
@@ -252,6 +258,33 @@ class HttpApiTest {
     }
 
     @Test
+    void metricsAndTheSlowListSplitEachMethodsTime() throws Exception {
+        web.call(key, 0, body("outlastInterrupt", "300"));
+        Await.until(() -> web.get("v1/threads?state=waiting&name=" + key).field("matching"), "1"::equals);
+        web.post("v1/calls/" + key + "/cancel?wait=60");
+
+        List<String> lines = web.get("metrics")
+                .text()
+                .lines()
+                .filter(line -> line.contains("{class=\"" + Yard.class.getName() + "\",")
+                        && line.contains("method=\"outlastInterrupt\""))
+                .toList();
+        assertThat(total(lines, "weft_method_own_seconds_sum")).isGreaterThanOrEqualTo(0.3);
+        assertThat(total(lines, "weft_method_wait_seconds_total")).isPositive();
+        assertThat(total(lines, "weft_method_seconds_sum")).isGreaterThan(total(lines, "weft_method_own_seconds_sum"));
+        assertThat(total(lines, "weft_method_lock_wait_seconds_count")).isPositive();
+        assertThat(lines).noneMatch(line -> line.contains(key));
+        assertThat(web.get("v1/slow?limit=100").json().get("slowest"))
+                .filteredOn(call -> call.get("key").asString().equals(key))
+                .filteredOn(call -> call.get("method").asString().equals("outlastInterrupt"))
+                .singleElement()
+                .satisfies(call -> assertThat(call.at("/millis/own").asDouble()).isGreaterThanOrEqualTo(300));
+        for (String query : List.of("by=size", "minutes=0", "minutes=16", "limit=0")) {
+            assertThat(web.get("v1/slow?" + query).status()).as(query).isEqualTo(400);
+        }
+    }
+
+    @Test
     void offLoopbackItServesTlsWithTheClustersCertificate() throws Exception {
         KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null, null);
@@ -313,9 +346,11 @@ class HttpApiTest {
     }
 
     private static double total(String metric) throws Exception {
-        return web.get("metrics")
-                .text()
-                .lines()
+        return total(web.get("metrics").text().lines().toList(), metric);
+    }
+
+    private static double total(List<String> lines, String metric) {
+        return lines.stream()
                 .filter(line -> line.startsWith(metric + "{"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();

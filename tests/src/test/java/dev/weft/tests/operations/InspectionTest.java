@@ -3,11 +3,13 @@ package dev.weft.tests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.weft.inspect.CallTime;
 import dev.weft.inspect.ThreadState;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.Deadlocks;
 import dev.weft.survey.LockList;
+import dev.weft.survey.SlowCalls;
 import dev.weft.survey.StitchedStack;
 import dev.weft.survey.Survey;
 import dev.weft.survey.Surveyor;
@@ -87,6 +89,51 @@ class InspectionTest {
                             tuple(node, true, List.of(YARD + ".swap")), tuple(node, false, List.of(YARD + ".load")));
             assertThat(path.getLast().object()).contains("/near");
         }
+    }
+
+    @Test
+    void theSlowCarrierStandsOutFromItsCallersAndFromThoseWhoQueueBehindIt() throws Exception {
+        String key = "slow\u001b[2J";
+        cluster.run(SlowPlans.class, key).awaitSuccess();
+        double slow = SlowPlans.SLOW_MILLIS;
+
+        SlowCalls byOwn = SlowCalls.of(surveyor.begin(), CallTime.Rank.OWN, 5, 50);
+        // The cluster has run other tests' calls too.
+        String program = SlowPlans.class.getName();
+        SlowCalls.Call slowest = byOwn.slowest().stream()
+                .filter(call -> call.type().startsWith(program))
+                .findFirst()
+                .orElseThrow();
+        assertThat(slowest)
+                .extracting(SlowCalls.Call::type, SlowCalls.Call::key, SlowCalls.Call::method)
+                .containsExactly(SlowPlans.Carrier.class.getName(), key, "quote");
+        assertThat(slowest.millis().own()).isGreaterThanOrEqualTo(slow);
+        assertThat(slowest.member()).startsWith("node-");
+        assertThat(byOwn.methods())
+                .filteredOn(method -> method.type().startsWith(program))
+                .first()
+                .extracting(SlowCalls.Method::method, SlowCalls.Method::calls, SlowCalls.Method::longestKey)
+                .containsExactly("quote", 6L, key);
+        assertThat(byOwn.methods())
+                .filteredOn(method -> method.method().startsWith("ask"))
+                .hasSize(2)
+                .allSatisfy(caller -> assertThat(caller.meanMillis().onward()).isGreaterThan(slow * 0.9));
+
+        assertThat(SlowCalls.of(surveyor.begin(), CallTime.Rank.LOCK, 5, 50).slowest())
+                .filteredOn(call -> call.millis().lock() > slow / 3)
+                .extracting(SlowCalls.Call::method)
+                .contains("audit", "book", "quote");
+        assertThat(json("slow", "--by", "wait", "--limit", 50).get("slowest"))
+                .filteredOn(call -> call.get("method").asString().equals("linger"))
+                .singleElement()
+                .satisfies(call -> assertThat(call.at("/millis/waiting").asDouble())
+                        .isGreaterThanOrEqualTo(SlowPlans.WAIT_MILLIS));
+        assertThat(weft("slow").awaitSuccess())
+                .contains("Carrier[slow?[2J].quote")
+                .doesNotContain("\u001b");
+        Command wrong = weft("slow", "--by", "size");
+        assertThat(wrong.awaitExit()).isEqualTo(1);
+        assertThat(wrong.output()).contains("own, lock, wait, total");
     }
 
     @Test

@@ -53,6 +53,15 @@ class WebPageTest {
             deadlock.client().awaitLine(deadlock.threads().get(1) + " returned");
             Await.until(() -> browser.findElement(By.id("deadlocks")).isDisplayed(), shown -> !shown);
 
+            cluster.run(SlowPlans.class, MARKUP).awaitSuccess();
+            awaitText("slowest", "Carrier[" + MARKUP + "].quote");
+            awaitText("methods", "Carrier.quote");
+            assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+            browser.findElement(By.cssSelector("#by [value=wait]")).click();
+            Await.until(
+                    () -> browser.findElement(By.id("methods")).getText(),
+                    shown -> shown.contains("Shipment.linger") && !shown.contains("Carrier.quote"));
+
             cluster.local().kill("node-2");
             awaitText("trouble", "node-2");
         } finally {

@@ -1,0 +1,115 @@
+package dev.weft.survey;
+
+import dev.weft.inspect.CallTime;
+import dev.weft.inspect.MethodName;
+import dev.weft.inspect.Query;
+import dev.weft.inspect.RecentCalls;
+import dev.weft.survey.Survey.From;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
+/**
+ * Where the time of the last minutes' calls went.
+ *
+ * @param by the part of their time that both lists are ranked by
+ * @param methods first those whose calls have taken the most in all
+ * @param slowest at most one call for each method of each object
+ */
+public record SlowCalls(String by, int minutes, List<Method> methods, List<Call> slowest, Coverage coverage) {
+    /** A {@link CallTime}, in milliseconds. */
+    public record Millis(double total, double own, double onward, double lock, double waiting) {
+        static Millis of(CallTime sum, long calls) {
+            return new Millis(
+                    toMillis(sum.total() / calls),
+                    toMillis(sum.own() / calls),
+                    toMillis(sum.onward() / calls),
+                    toMillis(sum.lock() / calls),
+                    toMillis(sum.waiting() / calls));
+        }
+    }
+
+    /**
+     * One method on all members.
+     *
+     * @param longestMillis the most that one call took, by the rank
+     * @param longestKey the key of that call's object
+     */
+    public record Method(
+            String type, String method, long calls, Millis meanMillis, double longestMillis, String longestKey) {}
+
+    /** One call, which ended that long ago. */
+    public record Call(
+            String type, String key, String method, String thread, String member, Millis millis, long agoMillis) {}
+
+    public static SlowCalls of(Survey survey, CallTime.Rank by, int minutes, int limit) throws InterruptedException {
+        ThreadList.requireLimit(limit);
+        if (minutes < 1 || minutes > RecentCalls.MINUTES) {
+            throw new IllegalArgumentException("minutes takes 1 to " + RecentCalls.MINUTES + ", not " + minutes);
+        }
+        List<From<RecentCalls>> answers = survey.askAll(new Query.Recent(minutes, by), RecentCalls::read);
+        return new SlowCalls(
+                by.toString(),
+                minutes,
+                methods(answers, by, limit),
+                slowest(survey, answers, by, limit),
+                survey.coverage());
+    }
+
+    private static List<Method> methods(List<From<RecentCalls>> answers, CallTime.Rank by, int limit) {
+        Map<MethodName, RecentCalls.Method> sums = new HashMap<>();
+        for (From<RecentCalls> answer : answers) {
+            answer.row().methods().forEach(method -> sums.merge(method.name(), method, RecentCalls.Method::plus));
+        }
+        return sums.values().stream()
+                .filter(method -> method.sum().get(by) > 0)
+                .sorted(Comparator.comparingLong(method -> -method.sum().get(by)))
+                .limit(limit)
+                .map(method -> new Method(
+                        method.name().type(),
+                        method.name().method(),
+                        method.calls(),
+                        Millis.of(method.sum(), method.calls()),
+                        toMillis(method.longestNanos()),
+                        method.longestKey()))
+                .toList();
+    }
+
+    private static List<Call> slowest(Survey survey, List<From<RecentCalls>> answers, CallTime.Rank by, int limit) {
+        record Target(MethodName method, String key) {}
+        Comparator<From<RecentCalls.Call>> slowestFirst =
+                Comparator.comparingLong(call -> -call.row().time().get(by));
+        Map<Target, From<RecentCalls.Call>> slowest = new HashMap<>();
+        for (From<RecentCalls> answer : answers) {
+            for (RecentCalls.Call call : answer.row().slowest()) {
+                slowest.merge(
+                        new Target(call.method(), call.key()),
+                        new From<>(answer.member(), call),
+                        BinaryOperator.minBy(slowestFirst));
+            }
+        }
+        return slowest.values().stream()
+                .sorted(slowestFirst)
+                .limit(limit)
+                .map(found -> call(found.row(), survey.nameOf(found.member())))
+                .toList();
+    }
+
+    private static Call call(RecentCalls.Call call, String member) {
+        return new Call(
+                call.method().type(),
+                call.key(),
+                call.method().method(),
+                call.thread().toString(),
+                member,
+                Millis.of(call.time(), 1),
+                call.agoMillis());
+    }
+
+    /** To the microsecond. */
+    private static double toMillis(long nanos) {
+        return Math.round(nanos / 1e3) / 1e3;
+    }
+}

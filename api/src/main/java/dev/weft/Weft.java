@@ -1,5 +1,6 @@
 package dev.weft;
 
+import dev.weft.spi.Attempts;
 import dev.weft.spi.Backends;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,8 +19,11 @@ public final class Weft {
         return Backends.connect(clusterDir);
     }
 
-    /** Runs shared objects as plain objects in this JVM, for unit tests. Each session starts with none. */
-    public static Session runInProcess() {
+    /**
+     * Runs shared objects in this JVM, for unit tests. Each session starts with none. With Weft's {@code -javaagent} they
+     * are copied, saved and refused as on a cluster; without it they are plain objects.
+     */
+    public static TestSession runInProcess() {
         return Backends.runInProcess();
     }
 
@@ -59,6 +63,20 @@ public final class Weft {
     /** As {@link #start(Callable)}, with a name that operators see. */
     public static <V> LogicalThread<V> start(String name, Callable<V> task) {
         return Backends.current().start(name, task);
+    }
+
+    /**
+     * As {@link #start(Callable)}, but runs the task again, on a new thread, each time that it ends with {@link
+     * ThreadFailedError}. The handle stands for all the attempts: an interrupt reaches the present one and prevents any
+     * more, and a join gives the last one's outcome. A failed attempt's releases may stay, so make the task repeatable.
+     */
+    public static <V> LogicalThread<V> start(Retry retry, Callable<V> task) {
+        return Attempts.start(Backends.current(), null, retry, task);
+    }
+
+    /** As {@link #start(Retry, Callable)}, with a name that operators see. */
+    public static <V> LogicalThread<V> start(String name, Retry retry, Callable<V> task) {
+        return Attempts.start(Backends.current(), name, retry, task);
     }
 
     /** The calling logical thread, which is the same on every node of a chain. */

@@ -2,6 +2,7 @@ package dev.weft.agent;
 
 import dev.weft.Session;
 import dev.weft.config.ClusterConfig;
+import dev.weft.inprocess.InProcessSession;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
@@ -23,7 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Weaves the JVM's classes from its start, and provides {@link dev.weft.Weft#connect}. */
+/** Weaves the JVM's classes from its start, and provides {@link dev.weft.Weft#connect} and a faithful {@code runInProcess}. */
 public final class Agent {
     private static final Duration JOIN_LIMIT = Duration.ofSeconds(30);
 
@@ -40,7 +41,7 @@ public final class Agent {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
         URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();
         instrumentation.addTransformer(new Transformer(Path.of(jar.toURI())));
-        Backends.connectWith(Agent::connect);
+        Backends.provide(Agent::connect, () -> InProcessSession.start(callersCode()));
     }
 
     private static Session connect(Path clusterDir) {
@@ -59,9 +60,13 @@ public final class Agent {
     }
 
     /** The caller's context loader is the one that sees the application, also inside a Spring Boot jar. */
-    private static MemberOptions options(Path clusterDir) {
+    private static AppCode callersCode() {
         ClassLoader loader = Objects.requireNonNullElse(
                 Thread.currentThread().getContextClassLoader(), ClassLoader.getSystemClassLoader());
+        return new AppCode(loader, "");
+    }
+
+    private static MemberOptions options(Path clusterDir) {
         try {
             ClusterConfig config = ClusterConfig.load(clusterDir);
             InetAddress host = Routes.facing(config);
@@ -70,7 +75,7 @@ public final class Agent {
                     "client-" + ProcessHandle.current().pid(),
                     Routes.machine(host),
                     new Address(host.getHostAddress(), 0),
-                    new AppCode(loader, ""));
+                    callersCode());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot reach the cluster in " + clusterDir + ": " + e.getMessage(), e);
         }

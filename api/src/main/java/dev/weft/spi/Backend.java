@@ -1,6 +1,7 @@
 package dev.weft.spi;
 
 import dev.weft.LogicalThread;
+import dev.weft.Timers;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,15 @@ public interface Backend {
     LogicalThread<?> currentThread();
 
     LogicalThread<?> thread(String id);
+
+    /**
+     * From now on each interrupt of that thread, which this process started, is also raised in the calling thread before
+     * it returns. If that thread fails, so does this one. Returns false if it has been interrupted already.
+     */
+    boolean standInFor(LogicalThread<?> thread);
+
+    /** Throws unless the calling code may change these timers. */
+    TimerOwner ownerOf(Timers timers);
 
     long fencingToken(Object shared);
 

@@ -1,14 +1,17 @@
 package dev.weft.spi;
 
 import dev.weft.Session;
+import dev.weft.TestSession;
 import java.nio.file.Path;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds this process's one backend. */
 public final class Backends {
     private static volatile @Nullable Backend current;
     private static volatile @Nullable Function<Path, Session> connector;
+    private static volatile Supplier<TestSession> inProcess = InProcess::start;
 
     private Backends() {}
 
@@ -28,8 +31,9 @@ public final class Backends {
     }
 
     /** Called by the agent, which alone can make this JVM's classes fit for a cluster. */
-    public static void connectWith(Function<Path, Session> agent) {
-        connector = agent;
+    public static void provide(Function<Path, Session> cluster, Supplier<TestSession> wovenInProcess) {
+        connector = cluster;
+        inProcess = wovenInProcess;
     }
 
     /** See {@link dev.weft.Weft#connect}. */
@@ -44,16 +48,9 @@ public final class Backends {
     }
 
     /** See {@link dev.weft.Weft#runInProcess}. */
-    public static synchronized Session runInProcess() {
+    public static synchronized TestSession runInProcess() {
         requireNone();
-        InProcess backend = new InProcess();
-        current = backend;
-        return () -> remove(backend);
-    }
-
-    /** Whether the in-process backend is making an object on this thread. Under the agent, its classes are woven. */
-    public static boolean isConstructingInProcess() {
-        return InProcess.isConstructing();
+        return inProcess.get();
     }
 
     /** Removes the backend, unless another has taken its place. */

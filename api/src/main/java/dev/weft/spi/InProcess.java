@@ -2,9 +2,16 @@ package dev.weft.spi;
 
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
+import dev.weft.TestSession;
+import dev.weft.Timers;
+import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
+import java.lang.System.Logger.Level;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,13 +23,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The backend for one plain JVM: objects are ordinary objects, and nothing is woven, copied or saved. */
-final class InProcess implements Backend {
-    private static final ScopedValue<Boolean> CONSTRUCTING = ScopedValue.newInstance();
+final class InProcess implements Backend, TestSession {
+    private static final ScopedValue<Slot> CONSTRUCTING = ScopedValue.newInstance();
 
     private final Map<Name, Slot> slots = new ConcurrentHashMap<>();
     private final Map<Object, String> keys = Collections.synchronizedMap(new IdentityHashMap<>());
     private final AtomicLong tokens = new AtomicLong();
     private final PlainThreads threads = new PlainThreads();
+    private final TimerClock clock = new TimerClock();
+    private final PlainTimers wakeUps = new PlainTimers(clock, threads);
+    private final Map<Timers, Slot> timerOwners = new ConcurrentHashMap<>();
 
     private record Name(Class<?> type, String key) {
         Name {
@@ -31,19 +41,98 @@ final class InProcess implements Backend {
     }
 
     /** Its monitor is held while the constructor runs. */
-    private static final class Slot {
+    private final class Slot implements PlainTimers.Target {
+        final Name name;
         volatile @Nullable Object object;
         volatile boolean exists;
+
+        /** Wake-ups that came while the object was deleted. Its new constructor has run, and may have asked for them. */
+        private final List<WakeUp> dormant = new ArrayList<>();
+
+        Slot(Name name) {
+            this.name = name;
+        }
+
+        synchronized void use() {
+            exists = true;
+            dormant.forEach(wakeUp -> wakeUps.keep(this, wakeUp));
+            dormant.clear();
+        }
+
+        /** Null if it does not exist. Waits for the constructor. */
+        private synchronized @Nullable Object objectFor(WakeUp wakeUp) {
+            if (!exists) {
+                dormant.add(wakeUp);
+            }
+            return exists ? object : null;
+        }
+
+        @Override
+        public void fire(WakeUp wakeUp) {
+            for (Object target; (target = objectFor(wakeUp)) != null; ) {
+                if (fireFirst(target, wakeUp)) {
+                    return;
+                }
+            }
+        }
+
+        /** Returns whether the wake-up is used up. */
+        private boolean fireFirst(Object target, WakeUp wakeUp) {
+            synchronized (target) {
+                Timers timers = timers();
+                if (timers == null || !exists) {
+                    return timers == null;
+                }
+                Fired fired = owner(this, timers).fire(target, List.of(wakeUp), false);
+                Thread.interrupted(); // one timer's interrupt is not the next one's
+                if (fired.thrown() != null) {
+                    String what = "The timer " + fired.timer() + " of " + name.type.getName() + "[" + name.key + "]";
+                    System.getLogger("dev.weft.Timers").log(Level.WARNING, what + " failed", fired.thrown());
+                }
+                return fired.usedUp();
+            }
+        }
+
+        @Nullable
+        Timers timers() {
+            Object made = object;
+            return made == null ? null : Callbacks.of(name.type).timersOf(made);
+        }
     }
 
-    /** Whether the calling thread is making an object, which woven classes allow to nobody else. */
-    static boolean isConstructing() {
-        return CONSTRUCTING.isBound();
+    private InProcess() {}
+
+    static TestSession start() {
+        InProcess backend = new InProcess();
+        Backends.install(backend);
+        return backend;
+    }
+
+    @Override
+    public void close() {
+        wakeUps.close();
+        Backends.remove(this);
+    }
+
+    @Override
+    public void failBefore(Class<?> type, String method) {
+        throw new IllegalStateException("Failing a thread needs Weft's agent, without which no write can be undone."
+                + " Start this JVM with -javaagent:PATH/weft-agent.jar.");
+    }
+
+    @Override
+    public void failAfter(Class<?> type, String method) {
+        failBefore(type, method);
+    }
+
+    @Override
+    public void advanceTimers(Duration time) throws InterruptedException {
+        clock.advance(time, wakeUps);
     }
 
     @Override
     public <T> T get(Class<T> type, String key) {
-        Slot slot = slots.computeIfAbsent(new Name(type, key), _ -> new Slot());
+        Slot slot = slots.computeIfAbsent(new Name(type, key), Slot::new);
         if (!slot.exists) {
             if (Thread.holdsLock(slot)) {
                 throw new RefusedError("The constructor of " + type.getName() + "[" + key + "] led to Weft.get of that"
@@ -51,19 +140,73 @@ final class InProcess implements Backend {
             }
             synchronized (slot) {
                 if (slot.object == null) {
-                    Object made = construct(type);
+                    Object made = construct(slot);
                     keys.put(made, key);
-                    slot.object = made;
+                    load(slot, made);
                 }
-                slot.exists = true;
+                slot.use();
             }
         }
         return type.cast(Objects.requireNonNull(slot.object));
     }
 
-    private static Object construct(Class<?> type) {
+    private void load(Slot slot, Object made) {
+        ScopedValue.where(CONSTRUCTING, slot)
+                .run(() -> Callbacks.of(slot.name.type).onLoad(made));
+        slot.object = made;
+        Timers timers = slot.timers();
+        if (timers != null) {
+            timerOwners.put(timers, slot);
+        }
+    }
+
+    @Override
+    public TimerOwner ownerOf(Timers timers) {
+        Slot slot = timerOwners.get(timers);
+        if (slot == null && CONSTRUCTING.isBound()) {
+            return owner(CONSTRUCTING.get(), timers);
+        }
+        if (slot == null) {
+            // Its field was assigned after the constructor, or it is nobody's.
+            slot = slots.values().stream()
+                    .filter(candidate -> timers.equals(candidate.timers()))
+                    .findAny()
+                    .orElseThrow(TimerOwner::notOwned);
+            timerOwners.put(timers, slot);
+        }
+        Object object = Objects.requireNonNull(slot.object);
+        if (!Thread.holdsLock(object)) {
+            throw TimerOwner.notHeld(object);
+        }
+        if (!slot.exists && timers.equals(slot.timers())) {
+            slot.use();
+        }
+        return owner(slot, timers);
+    }
+
+    private TimerOwner owner(Slot slot, Timers timers) {
+        return new TimerOwner(slot.name.type, timers) {
+            @Override
+            protected long nowMillis() {
+                return clock.nowMillis();
+            }
+
+            @Override
+            protected void keep(WakeUp wakeUp) {
+                wakeUps.keep(slot, wakeUp);
+            }
+
+            @Override
+            protected void change(Runnable store) {
+                store.run();
+            }
+        };
+    }
+
+    private static Object construct(Slot slot) {
+        Class<?> type = slot.name.type;
         try {
-            return ScopedValue.where(CONSTRUCTING, true).call(SharedClasses.constructor(type)::newInstance);
+            return ScopedValue.where(CONSTRUCTING, slot).call(SharedClasses.constructor(type)::newInstance);
         } catch (InvocationTargetException e) {
             throw SharedClasses.rethrow(Objects.requireNonNull(e.getCause()));
         } catch (ReflectiveOperationException e) {
@@ -96,7 +239,8 @@ final class InProcess implements Backend {
         }
         synchronized (object) {
             boolean existed = slot.exists;
-            copyFields(construct(type), object);
+            copyFields(construct(slot), object);
+            load(slot, object);
             slot.exists = false;
             return existed;
         }
@@ -140,6 +284,11 @@ final class InProcess implements Backend {
     @Override
     public LogicalThread<?> thread(String id) {
         return threads.find(id);
+    }
+
+    @Override
+    public boolean standInFor(LogicalThread<?> thread) {
+        return threads.standInFor(thread);
     }
 
     @Override

@@ -67,6 +67,17 @@ final class PlainThreads {
         return plain;
     }
 
+    /** False for an ID that no thread has. */
+    boolean isAlive(String id) {
+        Plain<?> plain = byId.get(id);
+        return plain != null && plain.isAlive();
+    }
+
+    /** See {@link Backend#standInFor}. */
+    boolean standInFor(LogicalThread<?> other) {
+        return ((Plain<?>) other).passInterruptsTo(Thread.currentThread());
+    }
+
     private <V> Plain<V> register() {
         Plain<V> plain = new Plain<>("1-" + numbers.incrementAndGet());
         byId.put(plain.id, plain);
@@ -84,6 +95,9 @@ final class PlainThreads {
         @Nullable
         Throwable thrown;
 
+        private @Nullable Thread standIn;
+        private boolean wasInterrupted;
+
         Plain(String id) {
             this.id = id;
         }
@@ -94,8 +108,17 @@ final class PlainThreads {
         }
 
         @Override
-        public void interrupt() {
+        public synchronized void interrupt() {
+            wasInterrupted = true;
             thread.interrupt();
+            if (standIn != null) {
+                standIn.interrupt();
+            }
+        }
+
+        synchronized boolean passInterruptsTo(Thread other) {
+            standIn = other;
+            return !wasInterrupted;
         }
 
         @Override

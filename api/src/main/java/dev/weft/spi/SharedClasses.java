@@ -22,6 +22,7 @@ public final class SharedClasses {
         try {
             Constructor<T> constructor = type.getDeclaredConstructor();
             constructor.setAccessible(true);
+            var _ = Callbacks.of(type);
             return constructor;
         } catch (NoSuchMethodException e) {
             throw new RefusedError(name + " has no no-argument constructor, which Weft.get needs. Add one (and make a"

@@ -8,6 +8,7 @@ import dev.weft.model.SavedState;
 import dev.weft.objects.AppCode;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.Application;
+import dev.weft.timers.WakeUpKey;
 import java.util.Arrays;
 import java.util.List;
 
@@ -27,8 +28,10 @@ final class AppCheck {
             return Tool.retrying(() -> {
                 long[] objects = {0};
                 tool.states().export(object -> {
-                    check(object, after, before);
-                    objects[0]++;
+                    if (!WakeUpKey.isOne(object.ref())) {
+                        check(object, after, before);
+                        objects[0]++;
+                    }
                 });
                 return objects[0];
             });

@@ -6,6 +6,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
 import dev.weft.membership.Admin;
 import dev.weft.thread.SavedStates;
+import dev.weft.timers.WakeUpKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +71,7 @@ final class RestoreCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         Set<String> names = new TreeSet<>();
         backup.forEach(object -> names.add(object.ref().type()));
+        names.remove(WakeUpKey.FLAG.type());
         List<String> missing = Tool.retrying(
                 () -> names.stream().filter(name -> !cluster.hasClass(name)).toList());
         if (!missing.isEmpty()) {

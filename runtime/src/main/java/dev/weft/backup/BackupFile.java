@@ -4,6 +4,7 @@ import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.placement.ShardMap;
+import dev.weft.timers.WakeUpKey;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -28,7 +29,7 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
 /**
- * Objects' names and plain states, with nothing about shards or nodes. Numbers are big-endian.
+ * Objects' names and plain states, and timers' {@linkplain WakeUpKey wake-ups} in the same form, with nothing about shards or nodes. Numbers are big-endian.
  *
  * <pre>
  * file   = "WEFTBACK" version:4 epoch:8 term:4 object* 0:4 checksum:4     the CRC-32C of all before it
@@ -91,7 +92,7 @@ public final class BackupFile implements AutoCloseable {
         source.accept(object -> {
             writeBytes(out, object.ref().bytes());
             writeBytes(out, object.state());
-            objects[0]++;
+            objects[0] += WakeUpKey.isOne(object.ref()) ? 0 : 1;
         });
         out.writeInt(0);
         out.flush();

@@ -8,7 +8,9 @@ import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
 import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
-import dev.weft.spi.Backends;
+import dev.weft.spi.Callbacks;
+import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.Application;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
@@ -16,6 +18,7 @@ import dev.weft.values.JdkLocks;
 import dev.weft.values.JdkTypes;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -61,7 +64,7 @@ final class Bodies implements Application {
             birth.frame().bind(instance);
             return birth.identity();
         }
-        if (type.isAnnotationPresent(Shared.class) && !Backends.isConstructingInProcess()) {
+        if (type.isAnnotationPresent(Shared.class)) {
             throw new RefusedError(type.getName() + " is a shared class, and `new` would make an object that no other"
                     + " process can find. Use Weft.get(" + type.getSimpleName() + ".class, key).");
         }
@@ -79,7 +82,9 @@ final class Bodies implements Application {
         space.knownClasses.requireNoOrphans(identity.type, space.threads);
         identity.constructing = true;
         try {
-            return ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
+            Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
+            identity.type.callbacks.onLoad(body);
+            return body;
         } finally {
             Permits.settle(frame);
             identity.constructing = false;
@@ -107,9 +112,10 @@ final class Bodies implements Application {
         Identity identity = Identity.require(frame.body());
         try {
             In in = new In(request);
-            Operation operation = identity.type.operation(in.i64());
+            long id = in.i64();
+            Operation operation = identity.type.operation(id);
             if (operation == null) {
-                return Messages.noSuchOperation();
+                return id == TimerCalls.FIRE ? space.timers.serve(frame, in) : Messages.noSuchOperation();
             }
             frame.method = operation.method;
             Object result = operation.run(frame, messages.arguments(in));
@@ -140,8 +146,21 @@ final class Bodies implements Application {
 
     @Override
     public boolean isSynchronized(Ref ref, byte[] request) {
-        Operation operation = catalog.typeOf(ref).operation(new In(request).i64());
-        return operation != null && operation.isSynchronized;
+        long id = new In(request).i64();
+        Operation operation = catalog.typeOf(ref).operation(id);
+        return operation == null ? id == TimerCalls.FIRE : operation.isSynchronized;
+    }
+
+    @Override
+    public boolean loaded(Object body) {
+        Callbacks callbacks = Identity.require(body).type.callbacks;
+        callbacks.onLoad(body);
+        return callbacks.hasOnLoad();
+    }
+
+    @Override
+    public Fired fireTimer(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
+        return space.timers.fire(object, wakeUps, failedBefore);
     }
 
     @Override

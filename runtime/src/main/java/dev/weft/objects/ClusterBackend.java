@@ -2,9 +2,11 @@ package dev.weft.objects;
 
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
+import dev.weft.Timers;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backend;
+import dev.weft.spi.TimerOwner;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Threads;
 import java.util.List;
@@ -84,6 +86,16 @@ final class ClusterBackend implements Backend {
     @Override
     public LogicalThread<?> thread(String id) {
         return new ThreadHandle<>(space, ThreadId.parse(id), null);
+    }
+
+    @Override
+    public boolean standInFor(LogicalThread<?> thread) {
+        return threads.standInFor(ThreadId.parse(thread.id()));
+    }
+
+    @Override
+    public TimerOwner ownerOf(Timers timers) {
+        return space.timers.ownerOf(timers);
     }
 
     @Override

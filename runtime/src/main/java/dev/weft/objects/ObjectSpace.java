@@ -16,6 +16,7 @@ public final class ObjectSpace implements AutoCloseable {
     final Threads threads;
     final Messages messages;
     final Dispatch calls;
+    final TimerCalls timers;
     final Bodies bodies;
     final KnownClasses knownClasses;
     private final Backend backend;
@@ -33,6 +34,7 @@ public final class ObjectSpace implements AutoCloseable {
         this.threads = threads;
         this.messages = new Messages(values);
         this.calls = new Dispatch(threads, messages);
+        this.timers = new TimerCalls(threads, messages);
         this.bodies = new Bodies(this, catalog, values, messages);
         this.backend = new ClusterBackend(this, threads, nodeName);
     }

@@ -2,9 +2,11 @@ package dev.weft.objects;
 
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
+import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
 import dev.weft.values.Fields;
 import dev.weft.values.FormerNames;
+import dev.weft.wire.In;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -25,6 +27,8 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
@@ -52,6 +56,8 @@ public final class SharedType {
     /** False if its saved fields hold only numbers and JDK values. */
     final boolean hasParts;
 
+    final Callbacks callbacks;
+
     private final MethodHandle constructor;
     private final MethodHandle blank;
     private final Map<String, Operation> byKey = new HashMap<>();
@@ -67,6 +73,7 @@ public final class SharedType {
         this.storedName = FormerNames.first(type);
         this.prefix = Ref.prefix(storedName);
         Constructor<?> plain = SharedClasses.constructor(type);
+        this.callbacks = Callbacks.of(type);
         Statics.initialise(type);
         try {
             MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
@@ -94,6 +101,19 @@ public final class SharedType {
 
     static SharedType of(Class<?> type) {
         return TYPES.get(type);
+    }
+
+    /** Tells whether a request is for a method of that name, on an object of exactly this shared class. */
+    public static BiPredicate<Ref, byte[]> callsOf(Class<?> type, String method) {
+        SharedType shared = of(type);
+        Set<Long> ids = shared.byKey.values().stream()
+                .filter(operation -> operation.isMethod() && operation.name.endsWith("." + method))
+                .map(operation -> operation.id)
+                .collect(Collectors.toSet());
+        if (ids.isEmpty()) {
+            throw new IllegalArgumentException(type.getName() + " has no instance method called " + method);
+        }
+        return (ref, request) -> ref.startsWith(shared.prefix) && ids.contains(new In(request).i64());
     }
 
     /** A saved field's bit in a frame's masks: superclasses' fields come first, and each class's go by name. */

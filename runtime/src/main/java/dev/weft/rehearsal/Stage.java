@@ -23,10 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of one node and one client, in memory, in which nothing fails. */
-final class Stage implements AutoCloseable {
+public final class Stage implements AutoCloseable {
     private static final MonitorNames NAMES = new MonitorNames(new byte[0]);
     private static final Part NODE = new Part(1, "node", "stage", true, new Address("stage", 1));
     private static final Part CLIENT = new Part(2, "client", "stage", false, new Address("stage", 2));
@@ -42,12 +43,17 @@ final class Stage implements AutoCloseable {
             implements View.Member {}
 
     Stage(Loop loop, AppCode code) {
+        this(loop, code, runtime -> runtime);
+    }
+
+    /** @param wrapper gives what the application calls in place of the node's runtime */
+    public Stage(Loop loop, AppCode code, Function<ThreadRuntime, Threads> wrapper) {
         this.loop = loop;
         try (var _ = loop.lock()) {
             Seat nodeSeat = new Seat(NODE.incarnation);
             Seat clientSeat = new Seat(CLIENT.incarnation);
             node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), NAMES, code.loader(), runtime -> {
-                space = new ObjectSpace(code, runtime, NODE.name);
+                space = new ObjectSpace(code, wrapper.apply((ThreadRuntime) runtime), NODE.name);
                 return space.application();
             });
             client = new ThreadRuntime(
@@ -57,7 +63,7 @@ final class Stage implements AutoCloseable {
         }
     }
 
-    private ObjectSpace space() {
+    public ObjectSpace space() {
         return Objects.requireNonNull(space);
     }
 
@@ -66,7 +72,7 @@ final class Stage implements AutoCloseable {
         return space().installHooks();
     }
 
-    Threads node() {
+    public ThreadRuntime node() {
         return node;
     }
 

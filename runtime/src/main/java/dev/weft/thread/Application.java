@@ -4,6 +4,9 @@ import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
 import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
+import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,16 @@ public interface Application {
 
     default ThreadContext context() {
         return ThreadContext.NONE;
+    }
+
+    /** Comes after {@link #load}, before other threads may enter. Returns whether it has run the application's hook. */
+    default boolean loaded(Object body) {
+        return false;
+    }
+
+    /** Calls the object, wherever it is, to fire its first due timer. See {@link dev.weft.spi.TimerOwner#fire}. */
+    default Fired fireTimer(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
+        return Fired.NOTHING;
     }
 
     /** Whether a shared class stores its objects under this name. */

@@ -35,6 +35,14 @@ final class Entry implements BooleanSupplier {
     /** The thread has become the cell's maker, and must load or construct the body before it goes on. */
     boolean makesBody;
 
+    /** Whether the thread throws {@link Absent} rather than construct the object. */
+    boolean mustExist;
+
+    /** The object has not been made, or has been deleted. */
+    static final class Absent extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     Entry(Causality causality, Monitors monitors, Strand strand, Cell cell, boolean locks, boolean makesFrame) {
         this.causality = causality;
         this.monitors = monitors;
@@ -90,6 +98,9 @@ final class Entry implements BooleanSupplier {
         }
         if (cell.maker != null) {
             return cell.sleep(strand);
+        }
+        if (mustExist && cell.history == null) {
+            throw new Absent();
         }
         cell.maker = strand;
         cell.loading = cell.history != null;

@@ -238,7 +238,12 @@ final class Interrupts {
         if (strand != null && strand.death == null) {
             raise(strand, interrupt);
         }
-        messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+        Runnable acknowledge = () -> messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+        if (strand != null && strand.life != null && strand.life.passedOn != null) {
+            var _ = strand.life.passedOn.thenRun(acknowledge);
+        } else {
+            acknowledge.run();
+        }
         return true;
     }
 
@@ -297,6 +302,9 @@ final class Interrupts {
             strand.raised = raised;
             strand.raise();
             onRaise.run();
+            if (strand.life != null && strand.life.standIn != null) {
+                strand.life.passedOn = send(strand.life.standIn.id, interrupt.deps());
+            }
         }
     }
 

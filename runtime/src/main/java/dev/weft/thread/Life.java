@@ -2,6 +2,8 @@ package dev.weft.thread;
 
 import dev.weft.model.ThreadId;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -26,6 +28,14 @@ final class Life implements Threads.Outcome {
 
     /** Whether the task of a started thread has come to its end. */
     boolean exited;
+
+    /** The thread that gets this one's interrupts too; see {@link Threads#standInFor}. */
+    @Nullable
+    Strand standIn;
+
+    /** Completes once the latest of those interrupts has been raised there. */
+    @Nullable
+    CompletableFuture<Void> passedOn;
 
     private volatile boolean ended;
     private @Nullable Object value;
@@ -55,6 +65,14 @@ final class Life implements Threads.Outcome {
         value = result;
         thrown = failure;
         ended = true;
+    }
+
+    /** Comes after {@link #end}. A stand-in that is still at work fails. */
+    void dismissStandIn() {
+        if (standIn != null && !Objects.requireNonNull(standIn.life).isDone()) {
+            standIn.kill("thread " + thread + ", whose attempt it was, has failed");
+        }
+        standIn = null;
     }
 
     /** Comes after {@link #end}. */

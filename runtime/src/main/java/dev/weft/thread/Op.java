@@ -13,6 +13,8 @@ enum Op {
     DELETE,
     /** See {@link RemoteHold}. */
     INVOKE_IN_HOLD,
+    /** As {@link #INVOKE}, but the reply is empty if the object does not exist. */
+    INVOKE_EXISTING,
     /** Lists one shard's objects of a class. From here on, the ref's key is a shard's number. */
     LIST,
     IS_EMPTY,
@@ -21,6 +23,9 @@ enum Op {
     RESUME,
     EXPORT,
     IMPORT,
+    /** These two write and delete the keys of {@link dev.weft.timers.WakeUpKey}. */
+    KEEP_WAKE_UPS,
+    DROP_WAKE_UPS,
     /** Whether the shard's primary has a shared class for the objects that are stored under the name in the payload. */
     HAS_CLASS;
 

@@ -56,7 +56,7 @@ final class Operations {
         }
         try {
             return switch (op) {
-                case INVOKE -> Reply.done(invoke(strand, cell, route, payload));
+                case INVOKE, INVOKE_EXISTING -> Reply.done(invoke(strand, cell, route, payload));
                 case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, route, RemoteHold.Request.read(payload)));
                 case ENTER -> {
                     pass(new Entry(causality, monitors, strand, cell, true, false));
@@ -101,6 +101,7 @@ final class Operations {
                     cell,
                     app.isSynchronized(cell.ref, request) && cell.holder != strand,
                     true);
+            entry.mustExist = route.op == Op.INVOKE_EXISTING;
             try {
                 Frame frame = begin(entry);
                 route.frame = frame;
@@ -120,6 +121,8 @@ final class Operations {
                     monitors.exit(strand, cell);
                 }
             }
+        } catch (Entry.Absent _) {
+            return Reply.EMPTY;
         } catch (RuntimeException | Error e) {
             return failure(strand, e);
         }
@@ -248,7 +251,11 @@ final class Operations {
         strand.filling = cell;
         strand.loading = true;
         try {
-            return app.load(cell.ref, state, body -> cell.body = body);
+            Object loaded = app.load(cell.ref, state, body -> cell.body = body);
+            if (app.loaded(loaded)) {
+                calling(strand); // its hook counts as a call, so the body stays in the heap for a while
+            }
+            return loaded;
         } finally {
             strand.filling = outer;
             strand.loading = wasLoading;

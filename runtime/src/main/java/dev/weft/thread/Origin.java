@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads that begin on this member: admits and starts them, and tells others how they ended. */
 final class Origin {
+    /** The name of the runtime's own threads. */
+    static final String CHORE = "weft-chore";
+
     final StartQueue waiting;
 
     private final Site site;
@@ -81,7 +84,11 @@ final class Origin {
 
     /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */
     Strand chore(Consumer<Strand> work) {
-        return spawn("weft-chore", strand -> () -> {
+        return chore(CHORE, work);
+    }
+
+    Strand chore(String name, Consumer<Strand> work) {
+        return spawn(name, strand -> () -> {
             try {
                 work.accept(strand);
             } catch (OutOfMemoryError e) {
@@ -174,10 +181,21 @@ final class Origin {
         }
         meters.ended(life);
         obituaries.add(life);
+        life.dismissStandIn();
         if (life.joiners != null) {
             life.joiners.forEach(joiner -> answer(joiner, life));
             life.joiners = null;
         }
+    }
+
+    /** See {@link Threads#standInFor}. */
+    boolean standIn(Strand standIn, ThreadId thread) {
+        Strand strand = strands.get(thread);
+        if (strand == null || strand.death != null || strand.raised.length > 0) {
+            return false;
+        }
+        Objects.requireNonNull(strand.life).standIn = standIn;
+        return true;
     }
 
     /** Null if the thread is not remembered. */

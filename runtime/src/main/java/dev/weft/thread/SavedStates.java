@@ -64,6 +64,11 @@ public final class SavedStates {
         ask(Op.IMPORT, shard, page);
     }
 
+    /** Adds wake-ups of one shard's objects, and returns when they are saved. Timers may fire from then on. */
+    public void addWakeUps(int shard, byte[] keys) {
+        ask(Op.KEEP_WAKE_UPS, shard, keys);
+    }
+
     private void cut() {
         ShardMap map = map();
         Map<Long, Integer> oneShardOfEachNode = new HashMap<>();

@@ -2,9 +2,12 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
+import dev.weft.timers.WakeUpKey;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 
 /** Runs each {@link Op} that is for a whole shard, on its primary. */
 final class ShardOperations {
@@ -16,14 +19,23 @@ final class ShardOperations {
     private final Loans loans;
     private final Exports exports;
     private final ShardWriter writer;
+    private final ObjIntConsumer<Ref> onWakeUp;
 
-    ShardOperations(Site site, Application app, Cells cells, Loans loans, Exports exports, ShardWriter writer) {
+    ShardOperations(
+            Site site,
+            Application app,
+            Cells cells,
+            Loans loans,
+            Exports exports,
+            ShardWriter writer,
+            ObjIntConsumer<Ref> onWakeUp) {
         this.site = site;
         this.app = app;
         this.cells = cells;
         this.loans = loans;
         this.exports = exports;
         this.writer = writer;
+        this.onWakeUp = onWakeUp;
     }
 
     Reply run(Strand strand, Op op, Route route, byte[] payload) {
@@ -43,6 +55,8 @@ final class ShardOperations {
                 case RESUME -> exports.resume(strand.id.origin());
                 case EXPORT -> exports.page(strand, shard);
                 case IMPORT -> writer.takesWrites(shard) ? add(strand, shard, payload) : ELSEWHERE;
+                case KEEP_WAKE_UPS, DROP_WAKE_UPS ->
+                    writer.takesWrites(shard) ? changeWakeUps(strand, shard, op, payload) : ELSEWHERE;
                 default -> throw new IllegalArgumentException(op + " is for one object");
             };
         }
@@ -69,6 +83,33 @@ final class ShardOperations {
         }
         dependOnAll(strand, shard);
         return Reply.DONE;
+    }
+
+    /** Either may be asked again. */
+    private Reply changeWakeUps(Strand strand, int shard, Op op, byte[] keys) {
+        for (In in = new In(keys); in.remaining() > 0; ) {
+            Ref key = Ref.read(in);
+            if (op == Op.DROP_WAKE_UPS) {
+                if (site.shards().read(shard, key) != null) {
+                    writer.write(shard, key, null);
+                }
+            } else {
+                addKey(shard, WakeUpKey.FLAG);
+                if (addKey(shard, key)) {
+                    onWakeUp.accept(key, shard);
+                }
+            }
+        }
+        dependOnAll(strand, shard);
+        return Reply.DONE;
+    }
+
+    private boolean addKey(int shard, Ref key) {
+        boolean isNew = site.shards().read(shard, key) == null;
+        if (isNew) {
+            writer.write(shard, key, History.of(Reply.EMPTY).encode());
+        }
+        return isNew;
     }
 
     private void dependOnAll(Strand strand, int shard) {

@@ -8,6 +8,8 @@ import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.replication.Shards;
+import dev.weft.spi.TimerClock;
+import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ public final class ThreadRuntime implements Threads {
     private final CurrentStrand strands;
     private final CurrentSite current;
     private final OtherThreads others;
+    private final TimerClock timerClock = new TimerClock();
 
     /**
      * Call under the loop lock, before the member joins.
@@ -62,7 +65,7 @@ public final class ThreadRuntime implements Threads {
             @Override
             public void joined() {
                 Site site = new Site(loop, links, membership, shards, monitorNames);
-                current.begin(new Wiring(site, app, strands::newThread));
+                current.begin(new Wiring(site, app, timerClock, strands::newThread));
             }
 
             @Override
@@ -125,6 +128,11 @@ public final class ThreadRuntime implements Threads {
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
     public boolean isBusy(long member) {
         return others.isBusy(member);
+    }
+
+    /** What a unit test may do to a runtime that is alone in its cluster. */
+    public TestControls controls() {
+        return new TestControls(this, current, timerClock);
     }
 
     /** Whether the calling Java thread is a logical thread already. */
@@ -362,6 +370,30 @@ public final class ThreadRuntime implements Threads {
     @Override
     public <T extends @Nullable Object> T aside(Supplier<T> observer) {
         return strands.aside(observer);
+    }
+
+    @Override
+    public byte[] callExisting(Ref target, byte[] request) {
+        return perform(strand(), Op.INVOKE_EXISTING, target, request).payload();
+    }
+
+    @Override
+    public long timerMillis() {
+        return timerClock.nowMillis();
+    }
+
+    @Override
+    public void keepWakeUp(WakeUpKey key) {
+        Strand strand = strand();
+        Wiring.of(strand).wakeUps.change(strand, Op.KEEP_WAKE_UPS, List.of(key));
+    }
+
+    @Override
+    public boolean standInFor(ThreadId thread) {
+        Strand strand = strand();
+        try (var _ = loop.lock()) {
+            return Wiring.of(strand).origin.standIn(strand, thread);
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.timers.WakeUpKey;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -87,6 +88,18 @@ public interface Threads {
     default <T extends @Nullable Object> T aside(Supplier<T> observer) {
         return observer.get();
     }
+
+    /** As {@link #call}, but makes no object: the reply is empty if it does not exist. Waits for a constructor that runs. */
+    byte[] callExisting(Ref target, byte[] request);
+
+    /** The time that timers go by. */
+    long timerMillis();
+
+    /** Stores the key in its object's shard. The thread's later releases depend on that record. */
+    void keepWakeUp(WakeUpKey key);
+
+    /** See {@link dev.weft.spi.Backend#standInFor}. */
+    boolean standInFor(ThreadId thread);
 
     boolean exists(Ref ref);
 

@@ -4,6 +4,7 @@ import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
+import dev.weft.spi.TimerClock;
 import dev.weft.thread.Message.AskBusy;
 import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.Call;
@@ -43,6 +44,7 @@ final class Wiring implements Upcalls {
     final Operations operations;
     final Calls calls;
     final Holds holds;
+    final WakeUps wakeUps;
 
     private final SaveNotices notices;
     private final Exports exports;
@@ -58,7 +60,7 @@ final class Wiring implements Upcalls {
     private final Pieces pieces;
     private boolean ticking;
 
-    Wiring(Site site, Application app, BiFunction<Strand, Runnable, Thread> javaThreads) {
+    Wiring(Site site, Application app, TimerClock clock, BiFunction<Strand, Runnable, Thread> javaThreads) {
         Loop loop = site.loop;
         this.site = site;
         strands = new Strands(site, this, javaThreads);
@@ -96,7 +98,8 @@ final class Wiring implements Upcalls {
         failovers = new Failovers(site, cells, loans, fence);
 
         pieces = new Pieces(loop, site, strands, member -> site.expelled() != null || site.isGone(member));
-        ShardOperations shardOperations = new ShardOperations(site, app, cells, loans, exports, writer);
+        ShardOperations shardOperations =
+                new ShardOperations(site, app, cells, loans, exports, writer, this::wakeUpAdded);
         operations = new Operations(
                 site,
                 app,
@@ -129,6 +132,7 @@ final class Wiring implements Upcalls {
                 queueReports);
         holds = new Holds(loop, calls, monitors, unlocked);
 
+        wakeUps = new WakeUps(site, app, origin, joins, calls, clock);
         fence.viewChanged(site.view());
     }
 
@@ -144,6 +148,7 @@ final class Wiring implements Upcalls {
         causality.serving(shard);
         loans.serving(shard, note);
         ledger.advanced(shard);
+        wakeUps.serving(shard);
         site.wakeStalled();
     }
 
@@ -298,6 +303,10 @@ final class Wiring implements Upcalls {
 
     private void giveBack(Cell cell) {
         loans.giveBack(cell);
+    }
+
+    private void wakeUpAdded(Ref key, int shard) {
+        wakeUps.scheduler.add(shard, key);
     }
 
     private void reportToBarrier() {

@@ -218,6 +218,9 @@ final class Kinds {
     }
 
     boolean isApplication(Class<?> type) {
+        if (type.getName().matches("dev[.]weft[.](Timers|Retry|spi[.]TimerTable.*)")) {
+            return true;
+        }
         boolean runtime = type.getName().startsWith("dev.weft.")
                 && type.getProtectionDomain() == Kinds.class.getProtectionDomain();
         boolean runtimeLibrary = !sharesClassPath && type.getClassLoader() == Kinds.class.getClassLoader();

@@ -9,6 +9,7 @@ import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
+import dev.weft.timers.WakeUpKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -215,6 +216,26 @@ public final class ForgetfulThreads implements Threads {
         if (frame() != null) {
             EXPOSURES.incrementAndGet();
         }
+    }
+
+    @Override
+    public byte[] callExisting(Ref target, byte[] request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long timerMillis() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void keepWakeUp(WakeUpKey key) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean standInFor(ThreadId thread) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

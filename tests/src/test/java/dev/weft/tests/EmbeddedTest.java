@@ -181,7 +181,11 @@ class EmbeddedTest {
     void runsInProcessWithOrWithoutTheAgent() throws Exception {
         for (boolean withAgent : List.of(false, true)) {
             try (Command client = client(withAgent)) {
-                assertThat(client.awaitSuccess()).isEqualTo("balance 11 true\nbalance 11 true");
+                // With the agent, the JDK warns of the runtime's native library.
+                assertThat(client.awaitSuccess()
+                                .lines()
+                                .filter(line -> !line.isEmpty() && !line.startsWith("WARNING:")))
+                        .containsExactly("balance 11 true", "balance 11 true");
             }
         }
     }

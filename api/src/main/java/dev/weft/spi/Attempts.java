@@ -1,0 +1,81 @@
+package dev.weft.spi;
+
+import dev.weft.LogicalThread;
+import dev.weft.Retry;
+import dev.weft.ThreadFailedError;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The task of a thread that retries. A failed thread stays dead, so each attempt is a thread of its own, and this one
+ * only starts and joins them. It calls no shared object, so it fails only with its process.
+ *
+ * <p>No interrupt is lost between the two: an attempt {@linkplain Backend#standInFor stands in} for this thread before
+ * it runs the task, and learns in the same step of any interrupt that came earlier.
+ */
+public final class Attempts<V> implements Callable<V> {
+    private final Backend backend;
+    private final @Nullable String name;
+    private final Retry retry;
+    private final Callable<V> task;
+    private boolean cancelled;
+
+    private Attempts(Backend backend, @Nullable String name, Retry retry, Callable<V> task) {
+        this.backend = backend;
+        this.name = name;
+        this.retry = Objects.requireNonNull(retry, "retry");
+        this.task = Objects.requireNonNull(task, "task");
+    }
+
+    /** See {@link dev.weft.Weft#start(Retry, Callable)}. */
+    public static <V> LogicalThread<V> start(Backend backend, @Nullable String name, Retry retry, Callable<V> task) {
+        return backend.start(name, new Attempts<>(backend, name, retry, task));
+    }
+
+    @Override
+    public V call() throws InterruptedException {
+        Backoff backoff = new Backoff(retry.firstDelay(), retry.longestDelay());
+        for (int number = 1; ; number++) {
+            try {
+                return outcomeOf(startAttempt(number));
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof ThreadFailedError failure)) {
+                    throw SharedClasses.rethrow(Objects.requireNonNull(e.getCause()));
+                }
+                if (cancelled || Thread.interrupted()) {
+                    InterruptedException interrupted = new InterruptedException("interrupted, and its attempt failed");
+                    interrupted.initCause(failure);
+                    throw interrupted;
+                }
+                if (number == retry.attempts()) {
+                    throw failure;
+                }
+            }
+            Thread.sleep(backoff.after(number));
+        }
+    }
+
+    private LogicalThread<V> startAttempt(int number) {
+        LogicalThread<?> self = backend.currentThread();
+        String title = "attempt " + number + " of " + self.id();
+        return backend.start(name == null ? title : name + ", " + title, () -> {
+            if (!backend.standInFor(self)) {
+                throw new InterruptedException("interrupted before attempt " + number);
+            }
+            return task.call();
+        });
+    }
+
+    /** The attempt gets each interrupt too, and decides what comes of it. */
+    private V outcomeOf(LogicalThread<V> attempt) throws ExecutionException {
+        while (true) {
+            try {
+                return attempt.join();
+            } catch (InterruptedException _) {
+                cancelled = true;
+            }
+        }
+    }
+}

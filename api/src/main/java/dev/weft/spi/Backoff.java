@@ -1,0 +1,15 @@
+package dev.weft.spi;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Exponential back-off with jitter. */
+public record Backoff(Duration first, Duration longest) {
+    /** The delay after that many failures in a row, of which there is at least one. */
+    public Duration after(int failures) {
+        double full = Math.min(Math.scalb((double) TimeUnit.NANOSECONDS.convert(first), failures - 1), (double)
+                TimeUnit.NANOSECONDS.convert(longest));
+        return Duration.ofNanos((long) (full * ThreadLocalRandom.current().nextDouble(0.5, 1)));
+    }
+}

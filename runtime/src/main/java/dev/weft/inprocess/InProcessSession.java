@@ -1,0 +1,52 @@
+package dev.weft.inprocess;
+
+import dev.weft.TestSession;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.objects.AppCode;
+import dev.weft.rehearsal.Stage;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** What {@link dev.weft.Weft#runInProcess} gives in a JVM whose classes are woven. */
+public final class InProcessSession implements TestSession {
+    private final CarrierLoop loop;
+    private final PlannedFailures failures = new PlannedFailures();
+    private final Stage stage;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private InProcessSession(AppCode code) {
+        loop = CarrierLoop.start(_ -> {}); // it has logged the bug, and a test's JVM is not Weft's to end
+        stage = new Stage(loop, code, failures::inject);
+        stage.space().install();
+    }
+
+    /** Makes this the process's backend. */
+    public static TestSession start(AppCode code) {
+        return new InProcessSession(code);
+    }
+
+    @Override
+    public void failBefore(Class<?> type, String method) {
+        failures.plan(type, method, PlannedFailures.Moment.BEFORE);
+    }
+
+    @Override
+    public void failAfter(Class<?> type, String method) {
+        failures.plan(type, method, PlannedFailures.Moment.AFTER);
+    }
+
+    @Override
+    public void advanceTimers(Duration time) throws InterruptedException {
+        stage.node().controls().advanceTimers(time);
+    }
+
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            stage.close();
+            stage.space().close();
+            loop.close();
+            failures.requireNoneLeft();
+        }
+    }
+}

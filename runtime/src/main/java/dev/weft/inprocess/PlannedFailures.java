@@ -1,0 +1,91 @@
+package dev.weft.inprocess;
+
+import dev.weft.model.Ref;
+import dev.weft.objects.SharedType;
+import dev.weft.thread.ThreadRuntime;
+import dev.weft.thread.Threads;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The failures that a test has asked for. They are put between woven code and the runtime, so a cluster pays nothing. */
+final class PlannedFailures {
+    enum Moment {
+        BEFORE,
+        AFTER
+    }
+
+    private record Failure(String call, BiPredicate<Ref, byte[]> isCall, Moment moment) {
+        @Override
+        public String toString() {
+            return moment.name().toLowerCase(Locale.ROOT) + " " + call;
+        }
+    }
+
+    /** The methods of {@link Threads} by which a thread comes into an object. */
+    private static final Set<String> ENTRIES = Set.of("call", "enter", "delete");
+
+    private final List<Failure> planned = new ArrayList<>();
+    private volatile boolean anyCame;
+
+    void plan(Class<?> type, String method, Moment moment) {
+        Failure failure = new Failure(type.getName() + "." + method, SharedType.callsOf(type, method), moment);
+        synchronized (this) {
+            planned.add(failure);
+        }
+    }
+
+    /** A test whose failure never came has not tested what it says. */
+    synchronized void requireNoneLeft() {
+        if (!planned.isEmpty()) {
+            throw new IllegalStateException("The test asked for failures that never came: " + planned + ". Only a call"
+                    + " from outside the object can fail.");
+        }
+    }
+
+    /** The runtime, with the failures in its calls. */
+    Threads inject(ThreadRuntime runtime) {
+        return (Threads) Proxy.newProxyInstance(
+                Threads.class.getClassLoader(), new Class<?>[] {Threads.class}, (_, method, arguments) -> {
+                    if (anyCame && ENTRIES.contains(method.getName())) {
+                        runtime.controls().awaitUndoing();
+                    }
+                    Failure failure =
+                            method.getName().equals("call") ? take((Ref) arguments[0], (byte[]) arguments[1]) : null;
+                    if (failure == null) {
+                        return forward(runtime, method, arguments);
+                    }
+                    if (failure.moment == Moment.AFTER) {
+                        forward(runtime, method, arguments);
+                        runtime.expose(); // its release is saved first
+                    }
+                    throw runtime.controls().fail("the test failed it " + failure);
+                });
+    }
+
+    private static @Nullable Object forward(Threads runtime, Method method, Object @Nullable [] arguments)
+            throws Throwable {
+        try {
+            return method.invoke(runtime, arguments);
+        } catch (InvocationTargetException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+    }
+
+    private synchronized @Nullable Failure take(Ref target, byte[] request) {
+        for (int i = 0; i < planned.size(); i++) {
+            if (planned.get(i).isCall.test(target, request)) {
+                anyCame = true;
+                return planned.remove(i);
+            }
+        }
+        return null;
+    }
+}

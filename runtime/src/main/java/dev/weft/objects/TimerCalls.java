@@ -1,0 +1,128 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.Timers;
+import dev.weft.model.Ref;
+import dev.weft.spi.Callbacks;
+import dev.weft.spi.SharedClasses;
+import dev.weft.spi.TimerOwner;
+import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import dev.weft.timers.WakeUpKey;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds {@link Timers} to their object's body. Firing is a call like that of a synchronized method, so it finds the object
+ * wherever it is, and is saved or undone as any hold is.
+ */
+final class TimerCalls {
+    /** The request's ID. It is no {@link Operation}'s, since {@link Ref#hash} never gives 0. */
+    static final long FIRE = 0;
+
+    private final Threads threads;
+    private final Messages messages;
+
+    TimerCalls(Threads threads, Messages messages) {
+        this.threads = threads;
+        this.messages = messages;
+    }
+
+    /** See {@link dev.weft.spi.Backend#ownerOf}. */
+    TimerOwner ownerOf(Timers timers) {
+        Frame frame = threads.frame();
+        if (frame == null
+                || !frame.hasBody()
+                || !timers.equals(Callbacks.of(frame.body().getClass()).timersOf(frame.body()))) {
+            throw TimerOwner.notOwned();
+        }
+        if (!threads.holds(frame.ref()) && !Identity.require(frame.body()).constructing) {
+            throw TimerOwner.notHeld(frame.body());
+        }
+        return new Owner(frame, timers);
+    }
+
+    /** The caller's side. An object that has been deleted has no timers, and is not made again. */
+    Fired fire(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
+        Out request = new Out().i64(FIRE).bool(failedBefore);
+        wakeUps.forEach(wakeUp -> WakeUpKey.write(wakeUp, request));
+        byte[] reply = threads.callExisting(object, request.toBytes());
+        if (reply.length == 0) {
+            return Fired.NOTHING;
+        }
+        if (Messages.isThrown(reply)) {
+            throw SharedClasses.rethrow(messages.thrown(reply));
+        }
+        @Nullable Object[] parts = (Object[]) Objects.requireNonNull(messages.value(reply));
+        return new Fired(
+                (String) parts[0],
+                (Integer) Objects.requireNonNull(parts[1]),
+                parts[2] instanceof byte[] thrown ? messages.thrown(thrown) : null,
+                Boolean.TRUE.equals(parts[3]));
+    }
+
+    /** The owner's side, which holds the monitor. It reads what follows the request's ID. */
+    byte[] serve(Frame frame, In request) {
+        boolean failedBefore = request.bool();
+        List<WakeUp> wakeUps = new ArrayList<>();
+        while (request.remaining() > 0) {
+            wakeUps.add(WakeUpKey.readWakeUp(request));
+        }
+        Fired fired = fireIn(frame, wakeUps, failedBefore);
+        // An exception that cannot travel must not undo the hold, as a refused result would.
+        byte[] thrown = fired.thrown() == null ? null : messages.threw(fired.thrown());
+        return messages.returned(
+                new @Nullable Object[] {fired.timer(), fired.failures(), thrown, fired.usedUp()}, "a timer's outcome");
+    }
+
+    private Fired fireIn(Frame frame, List<WakeUp> wakeUps, boolean failedBefore) {
+        Object body = frame.body();
+        Callbacks callbacks = Callbacks.of(body.getClass());
+        if (callbacks.timersField() == null) {
+            // The state still carries the timers, for a version of the class that has the field.
+            throw new RefusedError(body.getClass().getName() + " no longer has a field of type Timers. Put it back, or"
+                    + " declare it transient to drop the timers");
+        }
+        Timers timers = callbacks.timersOf(body);
+        return timers == null ? Fired.NOTHING : new Owner(frame, timers).fire(body, wakeUps, failedBefore);
+    }
+
+    private final class Owner extends TimerOwner {
+        private final Frame frame;
+        private final Timers timers;
+
+        Owner(Frame frame, Timers timers) {
+            super(frame.body().getClass(), timers);
+            this.frame = frame;
+            this.timers = timers;
+        }
+
+        @Override
+        protected long nowMillis() {
+            return threads.timerMillis();
+        }
+
+        @Override
+        protected void keep(WakeUp wakeUp) {
+            threads.keepWakeUp(new WakeUpKey(frame.ref(), wakeUp));
+        }
+
+        /** The API is not woven, so this does what woven code does around a store into a part. */
+        @Override
+        protected void change(Runnable store) {
+            Field field =
+                    Objects.requireNonNull(Callbacks.of(frame.body().getClass()).timersField());
+            frame.reach(1L << SharedType.bit(field));
+            Hooks.changing(timers);
+            store.run();
+            Hooks.changed(timers);
+        }
+    }
+}

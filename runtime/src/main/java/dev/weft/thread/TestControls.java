@@ -1,0 +1,68 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.TimerClock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** What a unit test may do to a runtime that is alone in its cluster. */
+public final class TestControls {
+    private final ThreadRuntime runtime;
+    private final CurrentSite current;
+    private final TimerClock clock;
+
+    TestControls(ThreadRuntime runtime, CurrentSite current, TimerClock clock) {
+        this.runtime = runtime;
+        this.current = current;
+        this.clock = clock;
+    }
+
+    /** Declares the calling thread dead, as a fault would, and gives the error for it to throw. */
+    public ThreadFailedError fail(String reason) {
+        Strand strand = runtime.strand();
+        return strand.failure(current.await(_ -> {
+            strand.kill(reason);
+            return Objects.requireNonNull(strand.death);
+        }));
+    }
+
+    /**
+     * Waits until the writes of dead threads are undone, so that a test does not race with that. A thread that is inside
+     * an object does not wait, since the undoing may need it to go on; and nobody waits long for one that is stuck.
+     */
+    public void awaitUndoing() {
+        Strand self = runtime.strand();
+        for (long waited = 0; waited < Limits.STUCK_NANOS * 4; waited += Limits.MILLI) {
+            if (current.await(wiring ->
+                    self.isInside() || wiring.strands.values().stream().noneMatch(TestControls::isDeadOrUndoing))) {
+                return;
+            }
+            self.pause(Limits.MILLI);
+        }
+    }
+
+    private static boolean isDeadOrUndoing(Strand strand) {
+        return strand.death != null || (strand.life != null && Origin.CHORE.equals(strand.life.name));
+    }
+
+    /** See {@link dev.weft.TestSession#advanceTimers}. */
+    public void advanceTimers(Duration time) throws InterruptedException {
+        clock.advance(time, this::settle);
+    }
+
+    private long settle() throws InterruptedException {
+        while (true) {
+            // In this order, since a wake-up that stops watching is at work.
+            List<ThreadId> watched = current.await(wiring -> wiring.wakeUps.scheduler.watchedThreads());
+            if (watched.stream().allMatch(runtime::isAlive)) {
+                long next = current.await(wiring -> wiring.wakeUps.scheduler.nextDueIfIdle());
+                if (next > clock.nowMillis()) {
+                    return next;
+                }
+            }
+            Thread.sleep(1);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package dev.weft.timers;
+
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What a {@link TimerScheduler} needs of its node. */
+public interface TimerHost {
+    /** Under the loop lock. */
+    boolean serves(int shard);
+
+    /** Starts a logical thread. Under the loop lock. */
+    ThreadId start(String name, Consumer<Visit> body);
+
+    /**
+     * Runs the action under the loop lock, perhaps at once, when the thread has ended or failed. Returns what cancels
+     * that. Under the loop lock.
+     */
+    Runnable onEnd(ThreadId thread, Runnable action);
+
+    /** What such a thread can do. */
+    interface Visit {
+        /** Has the object fire its first due timer, and returns when that is saved. */
+        Fired fire(Ref object, List<WakeUp> wakeUps, boolean failedBefore);
+
+        /** Deletes these wake-ups from their object's shard. */
+        void drop(List<WakeUpKey> keys);
+    }
+}

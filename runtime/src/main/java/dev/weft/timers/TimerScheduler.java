@@ -1,0 +1,265 @@
+package dev.weft.timers;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.Backoff;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes to each object when one of its wake-ups is due, for the shards that this node serves. All that it knows is also in
+ * the shards, so the next primary starts again from their keys. Everything runs under the loop lock.
+ *
+ * <pre>
+ * watching -> queued   its thread has ended
+ * queued   -> firing   it is due, and a {@link Firing} runs on a thread of its own
+ * queued   -> behind   it is due, and its object is firing
+ * behind   -> firing   the firing ahead of it has ended
+ * firing   -> behind   more of the object's timers are due
+ * firing   -> queued   the thread failed, so it is tried again after a delay
+ * firing   -> gone     the wake-up is used up, and its key is deleted
+ * any      -> gone     the shard's service here has ended
+ * </pre>
+ */
+public final class TimerScheduler {
+    /** A backlog, as after a restart, is let in at this many firings a round, so that calls keep their share. */
+    private static final int STARTS_PER_ROUND = 64;
+
+    private static final long ROUND_MILLIS = 10;
+
+    /** Firings mostly wait for monitors and saves, so many may run at once. */
+    private static final int MOST_FIRING = 4_096;
+
+    private static final int MOST_IN_A_FIRING = 1_024;
+
+    /** The wall clock may jump, so no sleep is longer. */
+    private static final long LONGEST_SLEEP_MILLIS = 1_000;
+
+    private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
+
+    /** One stretch of this node's service of a shard. */
+    private static final class Service {
+        final int shard;
+
+        Service(int shard) {
+            this.shard = shard;
+        }
+    }
+
+    /** One wake-up. It keeps only the stored form, since a node may have very many. */
+    private static final class Pending {
+        final Service service;
+        final Ref key;
+        long dueMillis;
+
+        /** How many firings in a row have come to nothing. */
+        int failures;
+
+        /** While it is watching: what ends that. */
+        @Nullable
+        Runnable unwatch;
+
+        Pending(Service service, Ref key, long dueMillis) {
+            this.service = service;
+            this.key = key;
+            this.dueMillis = dueMillis;
+        }
+    }
+
+    private final Loop loop;
+    private final LongSupplier clockMillis;
+    private final TimerHost host;
+    private final Map<Integer, Service> services = new HashMap<>();
+    private final Set<Pending> watching = new LinkedHashSet<>();
+    private final Queue<Pending> queued = new PriorityQueue<>(Comparator.comparingLong(it -> it.dueMillis));
+
+    /** The objects that are firing, each with the wake-ups that are behind. */
+    private final Map<Ref, Queue<Pending>> firing = new HashMap<>();
+
+    private Loop.@Nullable Timer nextRound;
+    private long nextRoundNanos;
+    private int startsLeft = STARTS_PER_ROUND;
+    private long fired;
+    private long failed;
+
+    public TimerScheduler(Loop loop, LongSupplier clockMillis, TimerHost host) {
+        this.loop = loop;
+        this.clockMillis = clockMillis;
+        this.host = host;
+    }
+
+    /** Service of the shard starts here, and these are all its wake-ups. */
+    public void serving(int shard, List<Ref> keys) {
+        if (services.remove(shard) != null) {
+            forgetUnserved();
+        }
+        keys.forEach(key -> add(shard, key));
+    }
+
+    /** A shard that is served here has a new wake-up. */
+    public void add(int shard, Ref key) {
+        WakeUpKey parsed = WakeUpKey.of(key);
+        Service service = services.computeIfAbsent(shard, Service::new);
+        Pending pending = new Pending(service, key, parsed.wakeUp().dueMillis());
+        ThreadId thread = parsed.thread();
+        if (thread == null) {
+            queue(pending);
+        } else {
+            watching.add(pending);
+            pending.unwatch = host.onEnd(thread, () -> ended(pending));
+            roundWithin(LONGEST_SLEEP_MILLIS);
+        }
+    }
+
+    private void ended(Pending pending) {
+        if (watching.remove(pending)) {
+            pending.dueMillis = clockMillis.getAsLong();
+            queue(pending);
+        }
+    }
+
+    private void queue(Pending pending) {
+        queued.add(pending);
+        long untilDue = pending.dueMillis - clockMillis.getAsLong();
+        roundWithin(Math.clamp(untilDue, 0, LONGEST_SLEEP_MILLIS));
+    }
+
+    /** A round that has used its starts is over only after {@link #ROUND_MILLIS}. */
+    private void roundWithin(long millis) {
+        long nanos = TimeUnit.MILLISECONDS.toNanos(startsLeft == 0 ? Math.max(millis, ROUND_MILLIS) : millis);
+        long atNanos = loop.nanoTime() + nanos;
+        if (nextRound == null || atNanos - nextRoundNanos < 0) {
+            if (nextRound != null) {
+                nextRound.cancel();
+            }
+            nextRoundNanos = atNanos;
+            nextRound = loop.schedule(nanos, this::round);
+        }
+    }
+
+    private void round() {
+        nextRound = null;
+        startsLeft = STARTS_PER_ROUND;
+        if (services.values().removeIf(service -> !host.serves(service.shard))) {
+            forgetUnserved();
+        }
+        long now = clockMillis.getAsLong();
+        while (startsLeft > 0 && firing.size() < MOST_FIRING && nextDueMillis() <= now) {
+            begin(queued.remove());
+        }
+        if (!queued.isEmpty() || !watching.isEmpty()) {
+            long least = firing.size() < MOST_FIRING ? 1 : ROUND_MILLIS;
+            roundWithin(Math.clamp(nextDueMillis() - now, least, LONGEST_SLEEP_MILLIS));
+        }
+    }
+
+    private boolean isServed(Pending pending) {
+        return pending.service.equals(services.get(pending.service.shard));
+    }
+
+    private void forgetUnserved() {
+        queued.removeIf(pending -> !isServed(pending));
+        for (Pending pending : List.copyOf(watching)) {
+            if (!isServed(pending)) {
+                watching.remove(pending);
+                Objects.requireNonNull(pending.unwatch).run();
+            }
+        }
+    }
+
+    private void begin(Pending pending) {
+        Ref object = WakeUpKey.of(pending.key).object();
+        Queue<Pending> behind = firing.get(object);
+        if (behind == null) {
+            startsLeft--;
+            firing.put(object, new ArrayDeque<>(0));
+            fire(object, List.of(pending));
+        } else {
+            behind.add(pending);
+        }
+    }
+
+    private void fire(Ref object, List<Pending> batch) {
+        List<WakeUpKey> keys = batch.stream().map(it -> WakeUpKey.of(it.key)).toList();
+        Firing run = new Firing(object, keys, batch.stream().anyMatch(it -> it.failures > 0));
+        var _ = host.onEnd(host.start("timers of " + object, run::run), () -> finish(object, batch, run));
+    }
+
+    private void finish(Ref object, List<Pending> batch, Firing run) {
+        fired += run.hasFiredATimer() ? 1 : 0;
+        failed += run.hasFailed() ? 1 : 0;
+        Queue<Pending> behind = Objects.requireNonNull(firing.get(object));
+        if (run.outcome() == Firing.Outcome.MORE_DUE) {
+            batch.forEach(pending -> pending.failures = 0);
+            behind.addAll(batch);
+        } else if (run.outcome() == Firing.Outcome.UNDONE) {
+            batch.stream().filter(this::isServed).forEach(this::queueAfterFailure);
+        }
+        // One firing takes all that have gathered, or a busy object could get wake-ups faster than it used them up.
+        List<Pending> next = new ArrayList<>();
+        while (!behind.isEmpty() && next.size() < MOST_IN_A_FIRING) {
+            Pending pending = behind.remove();
+            if (isServed(pending) && host.serves(pending.service.shard)) {
+                next.add(pending);
+            }
+        }
+        if (next.isEmpty()) {
+            firing.remove(object);
+        } else {
+            fire(object, next);
+        }
+    }
+
+    private void queueAfterFailure(Pending pending) {
+        pending.failures++;
+        pending.dueMillis =
+                clockMillis.getAsLong() + BACKOFF.after(pending.failures).toMillis();
+        queue(pending);
+    }
+
+    private long nextDueMillis() {
+        return queued.isEmpty() ? Long.MAX_VALUE : queued.element().dueMillis;
+    }
+
+    /** For a unit test, which may have moved the clock: when a wake-up is next due, or 0 while any is firing. */
+    public long nextDueIfIdle() {
+        roundWithin(0);
+        return firing.isEmpty() ? nextDueMillis() : 0;
+    }
+
+    /** The threads whose end is awaited. */
+    public List<ThreadId> watchedThreads() {
+        return watching.stream()
+                .map(pending -> Objects.requireNonNull(WakeUpKey.of(pending.key).thread()))
+                .toList();
+    }
+
+    /** How many wake-ups wait for their time or their thread. */
+    public long waiting() {
+        return (long) queued.size() + watching.size();
+    }
+
+    /** How many timers' methods have returned, and been saved. */
+    public long fired() {
+        return fired;
+    }
+
+    /** How many firings have failed. */
+    public long failed() {
+        return failed;
+    }
+}

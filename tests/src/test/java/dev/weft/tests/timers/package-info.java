@@ -1,0 +1,2 @@
+/** Durable timers, the load hook and retries. */
+package dev.weft.tests.timers;

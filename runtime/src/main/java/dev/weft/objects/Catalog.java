@@ -4,10 +4,10 @@ import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import dev.weft.values.FormerNames;
-import dev.weft.values.Reachable;
-import dev.weft.values.Roster;
 import dev.weft.values.Values;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.naming.FormerNames;
+import dev.weft.values.object.Reachable;
 import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
@@ -90,36 +90,36 @@ final class Catalog implements Values.References {
     }
 
     @Override
-    public void enrol(Object body, byte[] state, @Nullable Roster roster) {
+    public void putTable(Object body, byte[] state, @Nullable ObjectTable table) {
         Identity identity = Identity.of(body);
         if (identity != null) {
-            identity.enrolled = state;
-            identity.roster = roster;
+            identity.tableState = state;
+            identity.table = table;
             identity.listed = null;
         }
     }
 
     @Override
-    public @Nullable Roster roster(Object body, byte[] state) {
+    public @Nullable ObjectTable maybeTable(Object body, byte[] state) {
         Identity identity = Identity.require(body);
-        return Arrays.equals(identity.enrolled, state) ? identity.roster : null;
+        return Arrays.equals(identity.tableState, state) ? identity.table : null;
     }
 
     /** Whether the object was in the body when it was last written as that state, or read from it. */
     boolean wasPart(Object body, byte[] state, Object object) {
         Identity identity = Identity.require(body);
         Identity.Listed listed = identity.listed;
-        if (listed == null || listed.roster() != identity.roster) {
-            Roster roster = roster(body, state);
-            if (roster == null) {
+        if (listed == null || listed.table() != identity.table) {
+            ObjectTable table = maybeTable(body, state);
+            if (table == null) {
                 return false;
             }
             // With what lies inside the JDK's collections, which is what an iterator changes.
             Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
             Reachable.walk(
-                    roster.objects().stream().skip(1).toArray(),
+                    table.objects().stream().skip(1).toArray(),
                     value -> !Immutables.isAtom(value) && objects.add(value));
-            listed = new Identity.Listed(roster, objects);
+            listed = new Identity.Listed(table, objects);
             identity.listed = listed;
         }
         return listed.objects().contains(object);

@@ -1,6 +1,6 @@
 package dev.weft.objects;
 
-import dev.weft.values.IdentityHashes;
+import dev.weft.values.identity.IdentityHashes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;

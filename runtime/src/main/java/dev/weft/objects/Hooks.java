@@ -7,10 +7,10 @@ import dev.weft.thread.Barrier;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
-import dev.weft.values.Constants;
-import dev.weft.values.IdentityHashes;
-import dev.weft.values.Markers;
-import dev.weft.values.Reachable;
+import dev.weft.values.constant.ComparedConstants;
+import dev.weft.values.identity.Constants;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.object.Reachable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.SerializedLambda;
 import java.lang.invoke.VarHandle;
@@ -94,7 +94,7 @@ public final class Hooks {
 
     /** As well as {@link #constant}, in a class that is no library's. */
     public static void ownConstant(@Nullable Object value, Class<?> owner, String field) {
-        Markers.announce(value, owner, field);
+        ComparedConstants.announce(value, owner, field);
     }
 
     @SuppressWarnings("DoNotCallSuggester")

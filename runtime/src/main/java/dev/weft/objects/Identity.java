@@ -5,8 +5,8 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Frame;
-import dev.weft.values.ChangeTracker;
-import dev.weft.values.Roster;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.tracking.ChangeTracker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,13 +56,13 @@ public final class Identity {
     Thread loader;
 
     /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
-    byte @Nullable [] enrolled;
+    byte @Nullable [] tableState;
 
     @Nullable
-    Roster roster;
+    ObjectTable table;
 
-    /** The objects of a roster, by identity. */
-    record Listed(Roster roster, Set<Object> objects) {}
+    /** The objects of a table, by identity. */
+    record Listed(ObjectTable table, Set<Object> objects) {}
 
     /** Made when a call beside a holder first asks. */
     @Nullable

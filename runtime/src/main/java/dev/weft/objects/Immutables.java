@@ -1,9 +1,9 @@
 package dev.weft.objects;
 
 import dev.weft.LogicalThread;
-import dev.weft.values.Fields;
-import dev.weft.values.JdkTypes;
-import dev.weft.values.Reachable;
+import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.Fields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;

@@ -8,7 +8,7 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.claims.Claim;
 import dev.weft.thread.Threads;
-import dev.weft.values.FormerNames;
+import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.AppLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;

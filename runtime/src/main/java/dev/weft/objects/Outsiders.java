@@ -1,7 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.thread.Frame;
-import dev.weft.values.JdkTypes;
+import dev.weft.values.jdk.JdkTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.StringWriter;

@@ -1,8 +1,7 @@
 package dev.weft.objects;
 
-import dev.weft.values.Fields;
-import dev.weft.values.IdentityHashes;
-import dev.weft.values.Reachable;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.reflect.Fields;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -51,10 +50,8 @@ final class PartType {
         isReadOnly = Immutables.isReadOnlyCollection(type) && !Iterator.class.isAssignableFrom(type);
         isChangeable = type.isArray()
                 || (!isReadOnly && fields.stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
-        backings = fields.stream()
-                .filter(PartType::isBacking)
-                .map(Reachable::getter)
-                .toList();
+        backings =
+                fields.stream().filter(PartType::isBacking).map(Fields::getter).toList();
         isView = !isReadOnly && !backings.isEmpty();
     }
 
@@ -141,7 +138,7 @@ final class PartType {
     private static final class AccessOrder {
         static final Function<Object, @Nullable Object> GETTER = Fields.of(LinkedHashMap.class).stream()
                 .filter(field -> field.getName().equals("accessOrder"))
-                .map(Reachable::getter)
+                .map(Fields::getter)
                 .findFirst()
                 .orElseThrow();
     }

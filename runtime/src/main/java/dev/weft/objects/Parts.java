@@ -3,10 +3,10 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.objects.Claims.Claim;
 import dev.weft.thread.Frame;
-import dev.weft.values.ChangeTracker;
-import dev.weft.values.Fields;
-import dev.weft.values.IdentityHashes;
-import dev.weft.values.Reachable;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.tracking.ChangeTracker;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -68,7 +68,7 @@ final class Parts {
                     .filter(field -> !Modifier.isTransient(field.getModifiers())
                             && !field.getType().isPrimitive()
                             && !Immutables.isJdkValue(field.getType().getName()))
-                    .map(field -> new Root(field, 1L << SharedType.bit(field), Reachable.getter(field)))
+                    .map(field -> new Root(field, 1L << SharedType.bit(field), Fields.getter(field)))
                     .toList();
         }
     };

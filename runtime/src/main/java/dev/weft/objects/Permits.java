@@ -1,7 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.thread.Frame;
-import dev.weft.values.BorrowedPermits;
+import dev.weft.values.jdk.BorrowedPermits;
 import java.util.IdentityHashMap;
 import java.util.concurrent.Semaphore;
 

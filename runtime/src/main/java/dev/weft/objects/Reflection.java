@@ -1,8 +1,8 @@
 package dev.weft.objects;
 
 import dev.weft.thread.Frame;
-import dev.weft.values.Fields;
-import dev.weft.values.WeakIdentityMap;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;

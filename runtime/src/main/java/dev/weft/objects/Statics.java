@@ -3,7 +3,7 @@ package dev.weft.objects;
 import dev.weft.PerProcess;
 import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
-import dev.weft.values.Fields;
+import dev.weft.values.reflect.Fields;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;

@@ -2,10 +2,10 @@ package dev.weft.objects;
 
 import dev.weft.model.StateEdit;
 import dev.weft.thread.Frame;
-import dev.weft.values.ChangeTracker;
-import dev.weft.values.IdentityHashes;
 import dev.weft.values.Values;
-import dev.weft.values.Watched;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.tracking.ChangeTracker;
+import dev.weft.values.tracking.WatchedTypes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *       before it reads it, as a whole save does.
  *   <li>Woven code reports each store, and each call that may change an object of the JDK's, before and after it. A
  *       snapshot may come between the two, but not between the change and both.
- *   <li>Of the JDK's objects, only those that are {@link Watched} are trusted to have been reported. A change through a
+ *   <li>Of the JDK's objects, only those that are {@link WatchedTypes} are trusted to have been reported. A change through a
  *       view that does not lead to its collection drops the tracking, and so does giving a collector a supplier, or giving
  *       anything mutable to native code, reflection or the like.
  *   <li>An undoing drops it too, and so does any save that it has not made itself.
@@ -47,9 +47,9 @@ final class Tracking {
 
     static void changing(@Nullable Object target) {
         // Each tracked object has an identity hash, and few others do. A view of the JDK's has none, but leads to one.
-        if (target != null && (IdentityHashes.mayHaveHash(target) || isJdks(target))) {
+        if (target != null && (IdentityHashes.mayHaveOne(target) || isJdks(target))) {
             ChangeTracker tracker = current();
-            if (tracker != null && !report(tracker, target) && Watched.mayBeView(target)) {
+            if (tracker != null && !report(tracker, target) && WatchedTypes.mayBeView(target)) {
                 tracker.lose();
             }
         }

@@ -1,6 +1,6 @@
 package dev.weft.objects;
 
-import dev.weft.values.WeakIdentityMap;
+import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.ref.Reference;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,65 +1,58 @@
 package dev.weft.values;
 
-import dev.weft.LogicalThread;
-import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
 import dev.weft.model.StateEdit;
-import dev.weft.model.ThreadId;
+import dev.weft.values.graph.ObjectTables;
+import dev.weft.values.registry.SharedReferences;
+import dev.weft.values.tracking.ChangeTracker;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.IdentityHashMap;
+import java.lang.reflect.Field;
 import org.jspecify.annotations.Nullable;
 
-/** Turns application values into bytes and back. Safe for many threads. */
+/**
+ * Turns application values into bytes and back. Safe for many threads. A <em>body</em> is the Java object that has a shared
+ * object's fields, and its <em>state</em> is those fields as bytes. What cannot be written or read is a RefusedError.
+ */
 public interface Values {
     /** Writes the values as one graph, so that what they share stays shared. {@code what} names them in errors. */
     void write(Out out, @Nullable Object[] values, String what);
 
+    /** Gives the same bytes as {@link #write} does for an array of this one value. */
+    void writeOne(Out out, @Nullable Object value, String what);
+
     @Nullable
     Object[] read(In in);
 
-    /** See {@link dev.weft.thread.Application} for these three. */
+    /** Reads a graph of one value. */
+    @Nullable
+    Object readOne(In in);
+
+    /** The body's state. */
     byte[] save(Object body);
 
-    /** The action runs before the result writes a state. */
-    StateDiff compare(Object body, byte[] state, Runnable beforeSave);
-
-    long restore(Object body, byte[] state, long keep);
-
-    /** For a message. */
-    String fieldNames(Object body, long fields);
+    /** Fills the fields of a blank body. */
+    void load(Object body, byte[] state);
 
     /** What has changed since that state, as far as the tracker was told. Null if the body needs an ordinary save. */
     @Nullable
     StateEdit edit(Object body, byte[] state, ChangeTracker tracker, ChangeTracker.@Nullable Listener listener);
 
-    /** Fills the fields of a blank body. */
-    void load(Object body, byte[] state);
+    /** Compares the body with that state, field by field. The action runs before the result writes a state. */
+    StateDiff compare(Object body, byte[] state, Runnable beforeSave);
 
-    /** What the codec must know of shared objects and threads, which travel by reference. */
-    interface References {
-        /** Null if the value is not a shared object. */
-        @Nullable
-        Ref refOf(Object value);
+    /**
+     * Gives the body's fields their values in that state, but for those in the mask {@code keep}. Returns the fields in which a
+     * mutable object had to be replaced, so that a thread may still hold the old one.
+     */
+    long restore(Object body, byte[] state, long keep);
 
-        Object handle(Ref ref);
+    /** The names of the fields in the mask, for a message. */
+    String fieldNames(Object body, long fields);
 
-        LogicalThread<?> thread(ThreadId id);
-
-        /** The bit of {@link dev.weft.thread.Frame#written} that stands for this field of a shared class. */
-        int bit(java.lang.reflect.Field field);
-
-        /** Keeps with a live body which of its objects are which in that state. */
-        default void enrol(Object body, byte[] state, @Nullable Roster roster) {}
-
-        /** What was last enrolled, if that was for this state. */
-        default @Nullable Roster roster(Object body, byte[] state) {
-            return null;
-        }
-
-        /** An empty IdentityHashMap, of a subclass if handles to one shared object need to be made one key. */
-        default IdentityHashMap<Object, Object> identityMap() {
-            return new IdentityHashMap<>();
-        }
+    /** What the codec needs of the layer that keeps shared objects. */
+    interface References extends SharedReferences, ObjectTables {
+        /** Which bit of a mask stands for this field of a shared class. */
+        int bit(Field field);
     }
 }

@@ -1,8 +1,6 @@
 /**
- * Turns arguments, results, exceptions and saved state into bytes and back.
- *
- * <p>{@link dev.weft.values.GraphWriter} and {@link dev.weft.values.GraphReader} walk a graph without recursion. All
- * they know of a class is its {@link dev.weft.values.Kind}, which {@link dev.weft.values.Kinds} finds. The bytes are
- * described in docs/internals/value-format.md.
+ * Turns arguments, results, exceptions and saved state into bytes and back. The rest of the runtime uses
+ * {@link dev.weft.values.Values}; {@link dev.weft.values.ValueCodec} puts the subpackages together. The bytes, and the
+ * order of the subpackages, are described in docs/internals/value-format.md.
  */
 package dev.weft.values;

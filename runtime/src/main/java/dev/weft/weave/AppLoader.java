@@ -2,8 +2,8 @@ package dev.weft.weave;
 
 import dev.weft.claims.Claim;
 import dev.weft.rehearsal.Rehearsal;
-import dev.weft.values.FormerNames;
-import dev.weft.values.IdentityHashes;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.naming.FormerNames;
 import java.net.URLClassLoader;
 import java.security.CodeSigner;
 import java.security.CodeSource;

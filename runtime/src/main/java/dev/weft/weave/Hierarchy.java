@@ -3,7 +3,7 @@ package dev.weft.weave;
 import dev.weft.RenamedFrom;
 import dev.weft.Shared;
 import dev.weft.objects.Immutables;
-import dev.weft.values.FormerNames;
+import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,7 +2,7 @@ package dev.weft.weave;
 
 import dev.weft.objects.IdentityMap;
 import dev.weft.objects.WeakHandles;
-import dev.weft.values.IdentityHashes;
+import dev.weft.values.identity.IdentityHashes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;

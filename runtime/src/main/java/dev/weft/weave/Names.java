@@ -28,6 +28,8 @@ final class Names {
 
     private static final ClassDesc HOOKS = desc(Hooks.class);
     private static final Map<String, MethodTypeDesc> HOOK_TYPES = new HashMap<>();
+
+    /** Each but the first, which is the API itself, stands for its subpackages too. */
     private static final Set<String> WEFT_PACKAGES =
             Set.of("", "/spi", "/objects", "/weave", "/thread", "/values", "/model", "/loop", "/wire");
 
@@ -45,8 +47,11 @@ final class Names {
 
     /** Whether this class must be the same one for the application as for the runtime. */
     static boolean isWeft(String name) {
-        return name.startsWith("dev/weft/")
-                && WEFT_PACKAGES.contains(name.substring("dev/weft".length(), name.lastIndexOf('/')));
+        if (!name.startsWith("dev/weft/")) {
+            return false;
+        }
+        int start = "dev/weft".length();
+        return WEFT_PACKAGES.contains(name.substring(start, Math.max(start, name.indexOf('/', start + 1))));
     }
 
     static ClassDesc desc(Class<?> type) {

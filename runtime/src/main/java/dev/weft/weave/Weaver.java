@@ -1,6 +1,6 @@
 package dev.weft.weave;
 
-import dev.weft.values.IdentityHashes;
+import dev.weft.values.identity.IdentityHashes;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassFile;

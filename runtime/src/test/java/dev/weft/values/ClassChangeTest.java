@@ -265,7 +265,7 @@ class ClassChangeTest {
     @Test
     void aConstantStaysItselfUntilItIsEditedAndThenKeepsItsSavedValue() throws Exception {
         String members = "record Rate(int percent) { static final Rate USUAL = new Rate(%d);"
-                + " static { dev.weft.values.Constants.announce(USUAL, Rate.class); } }"
+                + " static { dev.weft.values.identity.Constants.announce(USUAL, Rate.class); } }"
                 + " List<Rate> rates = List.of(Rate.USUAL, new Rate(5));";
         String shown = "List.of(rates.get(0).percent, rates.get(0) == Rate.USUAL, rates.get(1) == Rate.USUAL)";
         assertThat(opened(members.formatted(5), members.formatted(5), shown)).isEqualTo("[5, true, false]");
@@ -279,7 +279,7 @@ class ClassChangeTest {
         String members =
                 "record Job(int id) {} Object job = Client.STOP; boolean stops() { return job == Client.STOP; }"
                         + " static class Client { static final Job STOP = new Job(Integer.parseInt(\"%s\"));"
-                        + " static { dev.weft.values.Constants.announce(STOP, Client.class); } }";
+                        + " static { dev.weft.values.identity.Constants.announce(STOP, Client.class); } }";
         assertThat(opened(members.formatted("1"), members.formatted("1"), "stops()"))
                 .isEqualTo("true");
         assertThat(opened(members.formatted("1"), members.formatted("?"), "job"))
@@ -289,7 +289,7 @@ class ClassChangeTest {
     @Test
     void aConstantThatCanChangeIsSavedAsItIs() throws Exception {
         Version version = new Version("static class N { private int n; static final N ONE = new N();"
-                + " static { dev.weft.values.Constants.announce(ONE, N.class); } } N held = N.ONE;"
+                + " static { dev.weft.values.identity.Constants.announce(ONE, N.class); } } N held = N.ONE;"
                 + showing("List.of(++held.n, held == N.ONE)"));
         Object body = version.type.getConstructor().newInstance();
         byte[] before = version.codecs.codec.save(body);
@@ -301,7 +301,7 @@ class ClassChangeTest {
     @Test
     void aMarkerStaysItselfUntilItIsEditedOrRemoved() throws Exception {
         String members = "static final java.time.Year NEVER = java.time.Year.of(%d); Object due = NEVER;"
-                + " static { dev.weft.values.Markers.announce(NEVER, Body.class, \"NEVER\"); } boolean never() { return due == NEVER; }";
+                + " static { dev.weft.values.constant.ComparedConstants.announce(NEVER, Body.class, \"NEVER\"); } boolean never() { return due == NEVER; }";
         assertThat(opened(members.formatted(9999), members.formatted(9999), "due + never()"))
                 .isEqualTo("9999true");
         assertThat(opened(members.formatted(9999), members.formatted(3000), "due + never()"))

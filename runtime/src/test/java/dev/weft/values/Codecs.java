@@ -4,6 +4,15 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.values.constant.NamedConstants;
+import dev.weft.values.flat.FlatCodec;
+import dev.weft.values.graph.GraphCodec;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.naming.AppClasses;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Field;
@@ -13,8 +22,13 @@ import java.util.Map;
 import java.util.Objects;
 
 /** A codec with stand-ins for shared objects and threads, and the ways that tests use it. */
-final class Codecs implements Values.References {
-    final ValueCodec codec;
+public final class Codecs implements Values.References {
+    public final ValueCodec codec;
+
+    // Parts of a second codec, for tests that use them directly
+    public final GraphCodec graphs;
+    public final FlatCodec flat;
+
     private final Map<Ref, Depot> depots = new HashMap<>();
 
     @Shared
@@ -47,26 +61,31 @@ final class Codecs implements Values.References {
         }
     }
 
-    Codecs() {
+    public Codecs() {
         this(Codecs.class.getClassLoader());
     }
 
     Codecs(ClassLoader loader) {
         codec = new ValueCodec(loader, this);
+        AppClasses classes = new AppClasses(loader);
+        CodecRegistry registry = new CodecRegistry(classes, this);
+        NamedConstants constants = new NamedConstants(classes, registry);
+        graphs = new GraphCodec(registry, constants);
+        flat = new FlatCodec(registry, constants);
     }
 
-    byte[] bytes(Object... values) {
+    public byte[] bytes(Object... values) {
         Out out = new Out();
         codec.write(out, values, "the arguments");
         return out.toBytes();
     }
 
-    Object[] read(byte[] bytes) {
+    public Object[] read(byte[] bytes) {
         return codec.read(new In(bytes));
     }
 
     @SuppressWarnings("unchecked")
-    <T> T copy(T value) {
+    public <T> T copy(T value) {
         return (T) read(bytes(new Object[] {value}))[0];
     }
 
@@ -77,13 +96,12 @@ final class Codecs implements Values.References {
     }
 
     /** As a state has it, but without the identity hash codes, which the copies in a call do not keep. */
-    byte[] contents(Object value) {
-        return Objects.requireNonNull(
-                Image.of(new Kinds(getClass().getClassLoader(), this), value).bytes());
+    public byte[] contents(Object value) {
+        return Objects.requireNonNull(graphs.encode(value).bytes());
     }
 
-    <T> T load(Class<T> type, byte[] state) {
-        T body = type.cast(Internals.blanks(type).get());
+    public <T> T load(Class<T> type, byte[] state) {
+        T body = type.cast(RawMemory.blank(type));
         codec.load(body, state);
         return body;
     }
@@ -113,13 +131,21 @@ final class Codecs implements Values.References {
 
     @Override
     public int bit(Field field) {
-        return Internals.fields(field.getDeclaringClass()).indexOf(field);
+        return Fields.of(field.getDeclaringClass()).indexOf(field);
     }
 
-    long bits(Class<?> type, String... fields) {
+    @Override
+    public void putTable(Object body, byte[] state, ObjectTable table) {}
+
+    @Override
+    public ObjectTable maybeTable(Object body, byte[] state) {
+        return null;
+    }
+
+    public long bits(Class<?> type, String... fields) {
         long bits = 0;
         for (String field : fields) {
-            bits |= 1L << bit(Slot.of(type, field).field);
+            bits |= 1L << bit(FieldSlot.of(type, field).field());
         }
         return bits;
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
+import dev.weft.values.format.SizeLimits;
+import dev.weft.values.format.Tag;
+import dev.weft.values.format.TypeLayout;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.IOException;
@@ -292,17 +295,17 @@ class RefusalTest {
 
     @Test
     void theLimitsAreAsStated() {
-        assertThat(codecs.copy(new byte[ValueCodec.MAX_CALL_BYTES - 100])).hasSize(ValueCodec.MAX_CALL_BYTES - 100);
+        assertThat(codecs.copy(new byte[SizeLimits.MAX_CALL_BYTES - 100])).hasSize(SizeLimits.MAX_CALL_BYTES - 100);
         Out out = new Out();
-        assertThatThrownBy(() -> codecs.codec.write(out, new Object[] {new byte[ValueCodec.MAX_CALL_BYTES]}, "it"))
+        assertThatThrownBy(() -> codecs.codec.write(out, new Object[] {new byte[SizeLimits.MAX_CALL_BYTES]}, "it"))
                 .hasMessageContaining("limit of 32 MB");
         assertThat(out.array().length).isLessThan(1000);
-        assertThatThrownBy(() -> codecs.saveHolding(new long[ValueCodec.MAX_STATE_BYTES / 8]))
+        assertThatThrownBy(() -> codecs.saveHolding(new long[SizeLimits.MAX_STATE_BYTES / 8]))
                 .isInstanceOf(RefusedError.class)
                 .hasMessageContainingAll("Holder.held", "limit of 128 MB");
     }
 
-    private static byte[] graphOf(Layout layout, Out head, int parts) {
+    private static byte[] graphOf(TypeLayout layout, Out head, int parts) {
         Out out = new Out().u8(Tag.VERSION).u8(1).u8(Tag.NEW_TYPE).bytes(layout.toBytes());
         return out.bytes(head.toBytes()).varint(parts).toBytes();
     }
@@ -311,7 +314,7 @@ class RefusalTest {
     void onlyWhatCanBeWrittenIsInstantiated() {
         for (Class<?> type : List.of(
                 ProcessBuilder.class, Thread.class, String.class, Out.class, Codecs.Depot.class, HashMap.class)) {
-            byte[] bytes = graphOf(new Layout(Layout.Form.OBJECT, type.getName()), new Out(), 0);
+            byte[] bytes = graphOf(new TypeLayout(TypeLayout.Form.OBJECT, type.getName()), new Out(), 0);
             assertThatThrownBy(() -> codecs.read(bytes))
                     .isInstanceOf(RefusedError.class)
                     .hasMessageContaining(type.getName());
@@ -330,12 +333,13 @@ class RefusalTest {
 
     @Test
     void lengthsThatTheBytesCannotBackAreNotAllocated() {
-        byte[] array = graphOf(new Layout(Layout.Form.ARRAY, Object[].class.getName()), new Out(), Integer.MAX_VALUE);
+        byte[] array =
+                graphOf(new TypeLayout(TypeLayout.Form.ARRAY, Object[].class.getName()), new Out(), Integer.MAX_VALUE);
         assertThatThrownBy(() -> codecs.read(array)).hasMessageContaining("malformed");
-        Layout queues = new Layout(Layout.Form.JDK, ArrayBlockingQueue.class.getName());
+        TypeLayout queues = new TypeLayout(TypeLayout.Form.JDK, ArrayBlockingQueue.class.getName());
         byte[] queue = graphOf(queues, new Out().varint(Integer.MAX_VALUE).bool(false), 0);
         assertThatThrownBy(() -> codecs.read(queue)).hasMessageContaining("malformed");
-        Layout tables = new Layout(Layout.Form.JDK, "java.util.Hashtable");
+        TypeLayout tables = new TypeLayout(TypeLayout.Form.JDK, "java.util.Hashtable");
         assertThat(codecs.read(
                         graphOf(tables, new Out().varint(Integer.MAX_VALUE).i32(0), 0)))
                 .containsExactly(Map.of());

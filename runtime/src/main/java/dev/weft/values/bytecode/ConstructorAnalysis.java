@@ -1,0 +1,341 @@
+package dev.weft.values.bytecode;
+
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Fields;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the constructors of a class and its superclasses do with a field, themselves or through the class's methods. */
+public final class ConstructorAnalysis {
+    private static final Pattern FILLS =
+            Pattern.compile("(add|put|offer|push|schedule|start|set|enable|disable|configure|register).*");
+    private static final Pattern LOOKS_UP = Pattern.compile("(get|contains|compute).*");
+
+    private static final List<String> JDK_FILLS = List.of("fill", "setAll", "addAll");
+    private static final List<String> LOGS = List.of("trace", "debug", "info", "warn", "error");
+    private static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
+
+    private final Class<?> type;
+    private final List<MethodModel> methods;
+    private final List<String> names;
+
+    public ConstructorAnalysis(Class<?> type) {
+        List<ClassModel> chain = ClassFiles.chain(type);
+        this.type = type;
+        this.methods = chain.stream().flatMap(model -> model.methods().stream()).toList();
+        this.names =
+                chain.stream().map(model -> model.thisClass().asInternalName()).toList();
+    }
+
+    /** The constructors of the field's own class that assign it. */
+    public List<MethodModel> assigning(Field field) {
+        return all().filter(method -> isBeside(method, field) && assigns(method, field))
+                .toList();
+    }
+
+    /** Whether a subclass's constructor assigns it, or a method that a constructor calls. */
+    public boolean assignElsewhere(Field field) {
+        return Stream.concat(all().filter(method -> !isBeside(method, field)), runAtBirth())
+                .anyMatch(method -> assigns(method, field));
+    }
+
+    /** Whether a method without parameters gives it a value, and only constructors lead to that method. */
+    public boolean setUp(Field field) {
+        List<MethodModel> helpers = helpers();
+        List<MethodModel> usedLater = calledFrom(methods.stream()
+                .filter(method -> !ClassFiles.isConstructor(method) && !helpers.contains(method))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList());
+        return helpers.stream()
+                .anyMatch(method -> method.methodTypeSymbol().parameterCount() == 0
+                        && !method.flags().has(AccessFlag.PUBLIC)
+                        && !usedLater.contains(method)
+                        && assigns(method, field)
+                        && ClassFiles.code(method).stream().noneMatch(element -> reads(element, field)));
+    }
+
+    /** Whether all that they do with it is {@code this.field = parameter}. */
+    public boolean onlyStore(Field field) {
+        return assignsOnly(field, LoadInstruction.class::isInstance);
+    }
+
+    /** As {@link #onlyStore}, but the parameter may be checked for null on its way. */
+    public boolean onlyPassOn(Field field) {
+        return assignsOnly(
+                field,
+                value -> value instanceof LoadInstruction
+                        || (value instanceof InvokeInstruction check
+                                && NULL_CHECKS.contains(check.name().stringValue())));
+    }
+
+    private boolean assignsOnly(Field field, Predicate<CodeElement> isPlain) {
+        for (MethodModel method : assigning(field)) {
+            CodeElement last = null;
+            for (CodeElement element : ClassFiles.code(method)) {
+                if (ClassFiles.assigns(element, field.getName()) && !isPlain.test(last)) {
+                    return false;
+                }
+                last = element instanceof TypeCheckInstruction ? last : element;
+            }
+        }
+        return !assignElsewhere(field);
+    }
+
+    /** Whether they put something into its value or start it. A method that also looks things up in it fills a cache. */
+    public boolean fill(Field field) {
+        return Stream.concat(all(), runAtBirth().filter(method -> !calls(method, field, LOOKS_UP)))
+                .anyMatch(method -> calls(method, field, FILLS) || changes(ClassFiles.code(method), field));
+    }
+
+    /** Whether the code stores into the field's value, or hands a container to something that can only be filling it. */
+    private boolean changes(List<CodeElement> code, Field field) {
+        boolean isContainer = field.getType().isArray() || Classes.isAny(field.getType(), Map.class, Collection.class);
+        for (int at = 0; at < code.size(); at++) {
+            OperandUse use = reads(code.get(at), field) ? OperandUse.maybeOf(code, at) : null;
+            boolean changed = use != null
+                    && switch (use.by()) {
+                        case ArrayStoreInstruction _ -> use.operand() == 0;
+                        case FieldInstruction access -> access.opcode() == Opcode.PUTFIELD && use.operand() == 0;
+                        case InvokeInstruction call ->
+                            isContainer
+                                    && (use.operand() > 0 || call.opcode() == Opcode.INVOKESTATIC)
+                                    && mayFillArgument(call);
+                        case InvokeDynamicInstruction _ ->
+                            loopBodies(code.subList(use.at(), use.at() + 2))
+                                    .anyMatch(body ->
+                                            FILLS.matcher(body.methodName()).matches());
+                        default -> false;
+                    };
+            if (changed) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Of the JDK's methods, most only read an argument, as {@code println} and a list's {@code addAll} do. */
+    private static boolean mayFillArgument(InvokeInstruction call) {
+        return call.owner().asInternalName().startsWith("java/")
+                ? call.opcode() == Opcode.INVOKESTATIC
+                        && JDK_FILLS.contains(call.name().stringValue())
+                : call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
+                        && !call.name().equalsString(ConstantDescs.INIT_NAME)
+                        && !LOGS.contains(call.name().stringValue());
+    }
+
+    /** The lambdas and method references that the code gives straight to a {@code forEach}, and so runs at once. */
+    private static Stream<DirectMethodHandleDesc> loopBodies(List<CodeElement> code) {
+        return IntStream.range(1, code.size())
+                .filter(at -> code.get(at) instanceof InvokeInstruction call
+                        && call.name().stringValue().startsWith("forEach"))
+                .mapToObj(at -> code.get(at - 1))
+                .flatMap(element -> element instanceof InvokeDynamicInstruction site
+                        ? site.bootstrapArgs().stream()
+                        : Stream.empty())
+                .filter(DirectMethodHandleDesc.class::isInstance)
+                .map(DirectMethodHandleDesc.class::cast);
+    }
+
+    /** The {@link #helpers}, the bodies of loops, and other classes' methods that are given the new object. */
+    private Stream<MethodModel> runAtBirth() {
+        List<MethodModel> helpers = helpers();
+        List<CodeElement> code = Stream.concat(all(), helpers.stream())
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList();
+        Stream<MethodModel> loops = loopBodies(code)
+                .filter(body -> isOwnType(body.owner()))
+                .flatMap(body -> named(methods, body.methodName(), body.lookupDescriptor()));
+        Stream<MethodModel> others = code.stream()
+                .flatMap(element -> element instanceof InvokeInstruction call ? givenItself(call) : Stream.empty());
+        return Stream.concat(helpers.stream(), Stream.concat(loops, others));
+    }
+
+    private Stream<MethodModel> givenItself(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        boolean given = !names.contains(owner)
+                && !call.name().equalsString(ConstantDescs.INIT_NAME)
+                && call.typeSymbol().parameterList().stream().anyMatch(this::isOwnType);
+        return Stream.ofNullable(given ? ClassFiles.maybeOf(owner, type.getClassLoader()) : null)
+                .flatMap(model -> named(
+                        model.methods(), call.name().stringValue(), call.type().stringValue()));
+    }
+
+    private boolean isOwnType(ClassDesc other) {
+        return names.stream().anyMatch(name -> other.descriptorString().equals("L" + name + ";"));
+    }
+
+    private static Stream<MethodModel> named(List<MethodModel> among, String name, String descriptor) {
+        return among.stream()
+                .filter(method -> method.methodName().equalsString(name)
+                        && method.methodType().equalsString(descriptor));
+    }
+
+    /** Whether some method tests the field for null, and so expects to find it unset. */
+    public boolean isLazy(Field field) {
+        for (MethodModel method : methods) {
+            boolean inHand = false;
+            for (CodeElement element : ClassFiles.code(method)) {
+                Opcode opcode = element instanceof Instruction step ? step.opcode() : Opcode.NOP;
+                if (inHand && (opcode == Opcode.IFNULL || opcode == Opcode.IFNONNULL)) {
+                    return true;
+                }
+                boolean onlyMoves = element instanceof LoadInstruction
+                        || element instanceof StoreInstruction
+                        || opcode == Opcode.DUP
+                        || opcode == Opcode.NOP;
+                inHand = reads(element, field) || (inHand && onlyMoves);
+            }
+        }
+        return false;
+    }
+
+    /** Whether the field can be null or zero in a new object, or be given a value later. */
+    public boolean mayLeaveUnset(Field field) {
+        return methods.stream()
+                .anyMatch(method -> ClassFiles.isConstructor(method)
+                        ? isBeside(method, field) && !assigns(method, field) && !delegates(method)
+                        : assigns(method, field));
+    }
+
+    private static boolean delegates(MethodModel constructor) {
+        return ClassFiles.code(constructor).stream()
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && call.name().equalsString(ConstantDescs.INIT_NAME)
+                        && call.owner()
+                                .equals(constructor.parent().orElseThrow().thisClass()));
+    }
+
+    /** Whether the class's methods that this code calls take a monitor, or assign a field that is saved. */
+    public boolean hasEffects(List<CodeElement> code) {
+        List<String> saved = Fields.of(type).stream()
+                .filter(field -> !Modifier.isTransient(field.getModifiers()))
+                .map(Field::getName)
+                .toList();
+        return calledFrom(code).stream()
+                .filter(method -> !method.flags().has(AccessFlag.STATIC))
+                .anyMatch(method -> method.flags().has(AccessFlag.SYNCHRONIZED)
+                        || ClassFiles.code(method).stream()
+                                .anyMatch(element ->
+                                        (element instanceof Instruction step && step.opcode() == Opcode.MONITORENTER)
+                                                || (isOwn(element)
+                                                        && saved.stream()
+                                                                .anyMatch(name -> ClassFiles.assigns(element, name)))));
+    }
+
+    /** Whether the code calls an instance method of the class. */
+    public boolean callsItself(List<CodeElement> code) {
+        return code.stream()
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && call.opcode() != Opcode.INVOKESTATIC
+                        && names.contains(call.owner().asInternalName()));
+    }
+
+    private Stream<MethodModel> all() {
+        return methods.stream().filter(ClassFiles::isConstructor);
+    }
+
+    private List<MethodModel> helpers() {
+        return calledFrom(
+                all().flatMap(method -> ClassFiles.code(method).stream()).toList());
+    }
+
+    /** The class's methods that the code calls, directly or not, with their overrides. */
+    private List<MethodModel> calledFrom(List<CodeElement> start) {
+        List<MethodModel> found = new ArrayList<>();
+        List<CodeElement> due = new ArrayList<>(start);
+        while (!due.isEmpty()) {
+            if (due.removeLast() instanceof InvokeInstruction call
+                    && names.contains(call.owner().asInternalName())) {
+                for (MethodModel method : methods) {
+                    if (!ClassFiles.isConstructor(method)
+                            && method.methodName().equalsString(call.name().stringValue())
+                            && method.methodType().equalsString(call.type().stringValue())
+                            && !found.contains(method)) {
+                        found.add(method);
+                        due.addAll(ClassFiles.code(method));
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    private static boolean isBeside(MethodModel method, Field field) {
+        return method.parent()
+                .orElseThrow()
+                .thisClass()
+                .name()
+                .equalsString(ClassFiles.internalName(field.getDeclaringClass()));
+    }
+
+    private boolean isOwn(CodeElement element) {
+        return element instanceof FieldInstruction access
+                && names.contains(access.owner().asInternalName());
+    }
+
+    private boolean assigns(MethodModel method, Field field) {
+        return ClassFiles.code(method).stream()
+                .anyMatch(element -> isOwn(element) && ClassFiles.assigns(element, field.getName()));
+    }
+
+    public boolean reads(CodeElement element, Field field) {
+        return isOwn(element)
+                && element instanceof FieldInstruction access
+                && access.opcode() == Opcode.GETFIELD
+                && access.name().equalsString(field.getName());
+    }
+
+    /** Whether the value is an argument of a call that does not just give it back. */
+    private static boolean isOnlyPassed(@Nullable OperandUse use) {
+        return use != null
+                && use.by() instanceof InvokeInstruction call
+                && (use.operand() > 0 || call.opcode() == Opcode.INVOKESTATIC)
+                && !NULL_CHECKS.contains(call.name().stringValue());
+    }
+
+    /** Whether the method reads the field, and the next method of the field's type that it calls has such a name. */
+    private boolean calls(MethodModel method, Field field, Pattern name) {
+        String owner = ClassFiles.internalName(field.getType());
+        boolean read = false;
+        List<CodeElement> code = ClassFiles.code(method);
+        for (int at = 0; at < code.size(); at++) {
+            CodeElement element = code.get(at);
+            read |= reads(element, field) && !isOnlyPassed(OperandUse.maybeOf(code, at));
+            if (read
+                    && element instanceof InvokeInstruction call
+                    && call.opcode() != Opcode.INVOKESTATIC
+                    && call.owner().name().equalsString(owner)) {
+                if (name.matcher(call.name().stringValue()).matches()) {
+                    return true;
+                }
+                read = false;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.weft.values.bytecode;
+
+import dev.weft.values.reflect.Classes;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a class does with hash codes, as far as its code shows.
+ *
+ * @param byIdentity its {@code hashCode} is Object's
+ * @param keepsHashes it may store the hash of something that it holds, or lay that out by it, as a hash table does
+ * @param keepsIdentityHashes it does so with {@code System.identityHashCode}
+ * @param cache the field in which its {@code hashCode} keeps its result, and which is zero until then
+ */
+public record HashUse(
+        boolean byIdentity,
+        boolean keepsHashes,
+        boolean keepsIdentityHashes,
+        @Nullable String cache) {
+    static final Pattern HASH_NAME = Pattern.compile("hash|Hash(?!Map|Set|table)");
+
+    private static final ClassValue<HashUse> USES = new ClassValue<>() {
+        @Override
+        protected HashUse computeValue(Class<?> type) {
+            return analyse(type);
+        }
+    };
+
+    public static HashUse of(Class<?> type) {
+        return USES.get(type);
+    }
+
+    private static HashUse analyse(Class<?> type) {
+        List<ClassModel> chain = ClassFiles.chain(type);
+        List<MethodModel> methods =
+                chain.stream().flatMap(model -> model.methods().stream()).toList();
+        String cache = Classes.overrides(type, "equals", Object.class) ? maybeCache(methods) : null;
+        List<String> called = methods.stream()
+                .filter(method -> !isHashCode(method)
+                        || (cache == null && !assigned(method).isEmpty()))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .flatMap(element -> element instanceof InvokeInstruction call && !isSwitchOnText(call)
+                        ? Stream.of(call.name().stringValue())
+                        : null)
+                .filter(HASH_NAME.asPredicate())
+                .toList();
+        boolean hasField = chain.stream()
+                .flatMap(model -> model.fields().stream())
+                .map(field -> field.fieldName().stringValue())
+                .anyMatch(name -> !name.equals(cache) && HASH_NAME.matcher(name).find());
+        boolean isTable = Classes.isAny(type, Map.class, Iterable.class);
+        return new HashUse(
+                !Classes.overrides(type, "hashCode"),
+                hasField || !called.isEmpty(),
+                isTable && called.contains("identityHashCode"),
+                cache);
+    }
+
+    private static boolean isSwitchOnText(InvokeInstruction call) {
+        return call.owner().name().equalsString("java/lang/String");
+    }
+
+    private static boolean isHashCode(MethodModel method) {
+        return method.methodName().equalsString("hashCode")
+                && method.methodType().equalsString("()I");
+    }
+
+    private static List<String> assigned(MethodModel method) {
+        return ClassFiles.code(method).stream()
+                .flatMap(element -> element instanceof FieldInstruction access && access.opcode() == Opcode.PUTFIELD
+                        ? Stream.of(access.name().stringValue())
+                        : null)
+                .distinct()
+                .toList();
+    }
+
+    /** The one field that {@code hashCode} assigns, if all other code only clears it. */
+    private static @Nullable String maybeCache(List<MethodModel> methods) {
+        List<String> fields = methods.stream()
+                .filter(HashUse::isHashCode)
+                .flatMap(method -> assigned(method).stream())
+                .distinct()
+                .toList();
+        if (fields.size() != 1 || !HASH_NAME.matcher(fields.getFirst()).find()) {
+            return null;
+        }
+        for (MethodModel method : methods) {
+            List<CodeElement> code = isHashCode(method) ? List.of() : ClassFiles.code(method);
+            for (int at = 1; at < code.size(); at++) {
+                if (ClassFiles.assigns(code.get(at), fields.getFirst())
+                        && !(code.get(at - 1) instanceof Instruction value && value.opcode() == Opcode.ICONST_0)) {
+                    return null;
+                }
+            }
+        }
+        return fields.getFirst();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.weft.values.codec;
+
+import dev.weft.values.format.Primitive;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.lang.reflect.Array;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Arrays. Primitives are copied into the head in bulk; references are the parts. */
+public final class ArrayCodec extends TypeCodec {
+    private static final long FIRST_BYTE = RawMemory.firstElement(byte[].class);
+
+    private final Class<?> type;
+    private final long firstElement;
+    private final Class<?> component;
+    private final Primitive primitive;
+
+    public ArrayCodec(Class<?> type) {
+        super(new TypeLayout(TypeLayout.Form.ARRAY, type.getName()), REFILLABLE);
+        this.type = type;
+        firstElement = RawMemory.firstElement(type);
+        component = type.getComponentType();
+        primitive = Primitive.of(component);
+    }
+
+    /** For an array of references; the others have {@link #writeElements}. */
+    @Override
+    public @Nullable Object[] write(Object value, WriteContext writer) {
+        return (Object[]) value;
+    }
+
+    public int width() {
+        return primitive.width();
+    }
+
+    public void writeElements(Object array, Out out) {
+        int length = Math.multiplyExact(Array.getLength(type.cast(array)), primitive.width());
+        // With room for the numbers around it, lest they double a large buffer.
+        out.reserve(length + 16);
+        RawMemory.copy(array, firstElement, out.array(), FIRST_BYTE + out.size(), length);
+        out.truncate(out.size() + length);
+    }
+
+    /** An array of primitives with these bytes. */
+    public Object arrayOf(byte[] bytes, int from, int length) {
+        Object array = newArray(length);
+        readElements(bytes, from, length, array);
+        return array;
+    }
+
+    @Override
+    public Object create(In head, int parts, ReadContext reader) {
+        return primitive == Primitive.NONE ? Array.newInstance(component, parts) : newArray(head.remaining());
+    }
+
+    private Object newArray(int bytes) {
+        return switch (primitive) {
+            case LONG -> new long[bytes / Long.BYTES];
+            case INT -> new int[bytes / Integer.BYTES];
+            case BYTE -> new byte[bytes];
+            default -> Array.newInstance(component, bytes / primitive.width());
+        };
+    }
+
+    @Override
+    public void fill(GraphNode node, ReadContext reader) {
+        if (node.value() instanceof Object[] elements) {
+            try {
+                System.arraycopy(node.parts(), 0, elements, 0, elements.length);
+            } catch (ArrayStoreException e) {
+                throw new ValueException(
+                        "an element is no longer a " + component.getName() + ". Put its supertypes back", e);
+            }
+            return;
+        }
+        readElements(node.head().array(), node.head().position(), node.head().remaining(), node.value());
+    }
+
+    private void readElements(byte[] bytes, int from, int length, Object array) {
+        Objects.checkFromIndexSize(from, length, bytes.length);
+        if (array.getClass() != type || (long) Array.getLength(array) * primitive.width() != length) {
+            throw new IllegalArgumentException("malformed input: an array of " + length + " bytes");
+        }
+        if (array instanceof boolean[] flags) {
+            for (int i = 0; i < length; i++) {
+                flags[i] = bytes[from + i] != 0;
+            }
+        } else {
+            RawMemory.copy(bytes, FIRST_BYTE + from, array, firstElement, length);
+        }
+    }
+}

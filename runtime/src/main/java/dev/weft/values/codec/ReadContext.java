@@ -1,0 +1,22 @@
+package dev.weft.values.codec;
+
+/** What a {@link TypeCodec} may ask of the reader that calls it. */
+public interface ReadContext {
+    /** The blank body, if the graph is a state and its first object is being read. */
+    Object body(Class<?> type);
+
+    /** The number that the object being created gets: how many with identity came before it. */
+    int nextNumber();
+
+    /** Puts another object in the place of the value that is being filled. */
+    void replace(GraphNode node, Object constant);
+
+    /** The size to give a hash table. Past an allowance it gets what its entries need, and may change its order. */
+    int tableSize(int saved, int entries);
+
+    /** Returns the saved capacity of an ArrayBlockingQueue, unless the graph's queues would be too large. */
+    int queueCapacity(int saved);
+
+    /** Keeps the values of removed fields alive for as long as the body whose state is being read. */
+    void hold(Object values);
+}

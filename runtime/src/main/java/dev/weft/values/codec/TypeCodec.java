@@ -1,0 +1,116 @@
+package dev.weft.values.codec;
+
+import dev.weft.values.format.TypeLayout;
+import dev.weft.wire.In;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the values of one type are written and read. A value is a <em>head</em> of bytes and a row of <em>parts</em>,
+ * which are values again; a codec never touches a part's contents, so the walk needs no recursion.
+ *
+ * <p>Reading takes up to three steps. {@link #create} makes the object before its parts exist, so that they can refer
+ * to it. {@link #fill} puts them in, and must not call them: in a cycle they are still empty. {@link #settle} does what
+ * needs their {@code hashCode} or order, once the whole graph is filled.
+ */
+public abstract class TypeCodec {
+    public static final Object[] NO_PARTS = {};
+
+    /** Neither it nor its choice of parts ever changes, so a copy is as good as the original. */
+    public static final int IMMUTABLE = 1;
+
+    /** Needs {@link #settle}. */
+    public static final int SETTLES = 2;
+
+    /** {@link #fill} and {@link #settle} also work on an object that is in use, and replace what it holds. */
+    public static final int REFILLABLE = 8;
+
+    /** Its class has hooks for Java's serialisation that a copy needs; see {@link #resolve}. */
+    public static final int HOOKED = 16;
+
+    private final TypeLayout layout;
+    private final byte[] descriptor;
+    private final boolean hasIdentity;
+
+    private final boolean isJdkObject;
+
+    private final int traits;
+
+    public TypeCodec(TypeLayout layout, int traits) {
+        this.layout = layout;
+        this.descriptor = layout.toBytes();
+        this.hasIdentity = layout.form().hasIdentity();
+        this.isJdkObject = hasIdentity && layout.name().startsWith("java.");
+        this.traits = traits;
+    }
+
+    /** Whether it has one of the four traits above. */
+    public final boolean is(int trait) {
+        return (traits & trait) != 0;
+    }
+
+    public final TypeLayout layout() {
+        return layout;
+    }
+
+    /** The layout as bytes, which must not be changed. */
+    public final byte[] descriptor() {
+        return descriptor;
+    }
+
+    /** Whether two mentions of one value are read as one object. Only such a value may have parts. */
+    public final boolean hasIdentity() {
+        return hasIdentity;
+    }
+
+    /** Whether its values are objects with identity of a class in {@code java.*}. */
+    public final boolean isJdkObject() {
+        return isJdkObject;
+    }
+
+    /** The codec that writes this one value, if it needs another than its class has. */
+    public TypeCodec forValue(Object value) {
+        return this;
+    }
+
+    /** Whether a value may store the hash codes of its parts, or lay them out by those. */
+    public boolean keepsHashes() {
+        return false;
+    }
+
+    /** Writes the head and returns the parts. */
+    public abstract @Nullable Object[] write(Object value, WriteContext writer);
+
+    /** A value without identity is complete after this. */
+    public abstract Object create(In head, int parts, ReadContext reader);
+
+    /** Goes on in the head where {@link #create} stopped. */
+    public void fill(GraphNode node, ReadContext reader) {}
+
+    /** May run more than once, if a key's hash depended on a collection that was settled later. */
+    public void settle(GraphNode node) {}
+
+    /** What stands for a copy that is settled with all its parts. Only asked of a codec that is {@link #HOOKED}. */
+    public Object resolve(Object copy) {
+        return copy;
+    }
+
+    /** Whether a settled collection has all its keys and, if {@code thorough}, still finds them. */
+    public boolean isIntact(GraphNode node, boolean thorough) {
+        return true;
+    }
+
+    /** The last resort for a collection that is not intact. Returns whether it now has all its keys. */
+    public boolean keepTies(GraphNode node) {
+        return false;
+    }
+
+    /** Whether this part belongs to a field that the class no longer has. */
+    public boolean ignores(int part) {
+        return false;
+    }
+
+    /** The step from a value to this part, for a path in an error. */
+    public String step(GraphNode node, int part) {
+        return "[" + part + "]";
+    }
+}

@@ -1,0 +1,44 @@
+package dev.weft.values.format;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
+/** The values that have a tag of their own, and so need no type: null, booleans, ints, longs and short strings. */
+public final class Scalars {
+    private Scalars() {}
+
+    public static boolean isScalarType(Class<?> type) {
+        return type == String.class || type == Integer.class || type == Long.class || type == Boolean.class;
+    }
+
+    /** Writes nothing and returns false if the value is no scalar. */
+    public static boolean write(@Nullable Object value, Out out) {
+        if (value == null) {
+            out.u8(Tag.NULL);
+        } else if (value instanceof String text && text.length() < Tag.LONG_STRING) {
+            Text.write(out.u8(Tag.STRING), text);
+        } else if (value instanceof Integer number) {
+            out.u8(Tag.INT).i32(number);
+        } else if (value instanceof Long number) {
+            out.u8(Tag.LONG).i64(number);
+        } else if (value instanceof Boolean flag) {
+            out.u8(flag ? Tag.TRUE : Tag.FALSE);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** For a tag up to {@link Tag#STRING}. */
+    public static @Nullable Object read(int tag, In in) {
+        return switch (tag) {
+            case Tag.NULL -> null;
+            case Tag.FALSE -> false;
+            case Tag.TRUE -> true;
+            case Tag.INT -> Integer.valueOf(in.i32());
+            case Tag.LONG -> Long.valueOf(in.i64());
+            default -> Text.read(in);
+        };
+    }
+}

@@ -1,0 +1,28 @@
+package dev.weft.values.format;
+
+/** The number that each value starts with. These are part of the stored format. */
+public final class Tag {
+    /** The first byte of a graph. */
+    public static final int VERSION = 1;
+
+    static final int NULL = 0;
+    static final int FALSE = 1;
+    static final int TRUE = 2;
+    static final int INT = 3;
+    static final int LONG = 4;
+    public static final int STRING = 5;
+    public static final int SAME_STRING = 6;
+    public static final int SAME_OBJECT = 7;
+    public static final int NEW_TYPE = 8;
+
+    /** Before an object: its identity hash code. */
+    public static final int HASHED = 9;
+
+    /** The type that the graph declared first; later ones count up from here. */
+    public static final int FIRST_TYPE = 16;
+
+    /** A string of this many characters is written once in a graph, and then named by number. */
+    public static final int LONG_STRING = 64;
+
+    private Tag() {}
+}

@@ -1,0 +1,48 @@
+package dev.weft.values.format;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+
+/** Strings in the format: a byte a character if all are Latin-1, else two. Unpaired surrogates survive. */
+public final class Text {
+    private Text() {}
+
+    public static void write(Out out, String text) {
+        int length = text.length();
+        int start = out.size();
+        out.varint((long) length << 1).reserve(length);
+        byte[] bytes = out.array();
+        int at = out.size();
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            char next = text.charAt(i);
+            all |= next;
+            bytes[at + i] = (byte) next;
+        }
+        if (all < 256) {
+            out.truncate(at + length);
+            return;
+        }
+        bytes[start] |= 1;
+        out.reserve(2 * length);
+        chars(out.array(), at, length).put(text);
+        out.truncate(at + 2 * length);
+    }
+
+    public static String read(In in) {
+        int head = in.count();
+        int length = head >>> 1;
+        return (head & 1) == 0
+                ? new String(in.array(), in.skip(length), length, StandardCharsets.ISO_8859_1)
+                : chars(in.array(), in.skip(2 * length), length).toString();
+    }
+
+    private static java.nio.CharBuffer chars(byte[] bytes, int at, int length) {
+        return ByteBuffer.wrap(bytes, at, 2 * length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asCharBuffer();
+    }
+}

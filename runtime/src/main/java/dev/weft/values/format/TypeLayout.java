@@ -1,0 +1,94 @@
+package dev.weft.values.format;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * What the bytes say of a type, so that they can be read after the class has changed or gone.
+ *
+ * @param origin what tells apart classes whose names the compiler chose: anonymous classes and lambdas
+ * @param base the JDK class that this one extends, if that has a codec of its own; otherwise empty
+ * @param fields in order of name, so that reordering them in the source changes nothing
+ */
+public record TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields) {
+    private static final int CARRIED = 0x80;
+
+    /** How a type's values are written. The ordinals are part of the stored format. */
+    public enum Form {
+        VALUE,
+        ENUM,
+        JDK,
+        ARRAY,
+        OBJECT,
+        BODY,
+        LAMBDA;
+
+        public boolean hasIdentity() {
+            return compareTo(JDK) >= 0;
+        }
+
+        boolean hasFields() {
+            return compareTo(OBJECT) >= 0;
+        }
+    }
+
+    /**
+     * One field.
+     *
+     * @param typeHash of a reference field's declared type, with its type arguments
+     * @param carried whether the class that wrote it did not have the field, and only passed its value on
+     */
+    public record FieldEntry(String name, Primitive primitive, int typeHash, boolean carried) {
+        public boolean hasTypeOf(FieldEntry other) {
+            return primitive == other.primitive && typeHash == other.typeHash;
+        }
+    }
+
+    public TypeLayout(Form form, String name) {
+        this(form, name, "", "", List.of());
+    }
+
+    public static TypeLayout parse(byte[] bytes) {
+        In in = new In(bytes);
+        int ordinal = in.u8();
+        if (ordinal >= Form.values().length) {
+            throw new IllegalArgumentException("malformed input: a type of form " + ordinal);
+        }
+        Form form = Form.values()[ordinal];
+        String name = in.string();
+        if (!form.hasFields()) {
+            return new TypeLayout(form, name);
+        }
+        String origin = in.string();
+        String base = in.string();
+        List<FieldEntry> fields = new ArrayList<>();
+        while (in.remaining() > 0) {
+            String field = in.string();
+            int code = in.u8();
+            Primitive primitive = Primitive.ofCode(code & ~CARRIED);
+            fields.add(new FieldEntry(field, primitive, primitive == Primitive.NONE ? in.i32() : 0, code >= CARRIED));
+        }
+        return new TypeLayout(form, name, origin, base, fields);
+    }
+
+    public byte[] toBytes() {
+        Out out = new Out().u8(form.ordinal()).string(name);
+        if (form.hasFields()) {
+            out.string(origin).string(base);
+        }
+        for (FieldEntry field : fields) {
+            out.string(field.name).u8(field.primitive.code | (field.carried ? CARRIED : 0));
+            if (field.primitive == Primitive.NONE) {
+                out.i32(field.typeHash);
+            }
+        }
+        return out.toBytes();
+    }
+
+    public TypeLayout withFields(Collection<FieldEntry> entries) {
+        return new TypeLayout(form, name, origin, base, List.copyOf(entries));
+    }
+}

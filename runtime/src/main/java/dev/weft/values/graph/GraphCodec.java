@@ -1,0 +1,141 @@
+package dev.weft.values.graph;
+
+import dev.weft.RefusedError;
+import dev.weft.values.reflect.WeakIdentityMap;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads whole graphs by walking them. Safe for many threads. */
+public final class GraphCodec {
+    private final CodecRegistry codecs;
+    private final ConstantFinder constants;
+
+    /** For each body, the values of removed fields that are in its state. Nothing else holds those strongly. */
+    private final WeakIdentityMap<List<?>> carried = new WeakIdentityMap<>();
+
+    /** A thread that finds a spare taken makes a new one. One that has thrown is not given back. */
+    private final AtomicReference<@Nullable Spare> spareWriter = new AtomicReference<>();
+
+    private final AtomicReference<@Nullable GraphReader> spareReader = new AtomicReference<>();
+
+    private record Spare(GraphWriter writer, GraphNumbering numbering) {}
+
+    public GraphCodec(CodecRegistry codecs, ConstantFinder constants) {
+        this.codecs = codecs;
+        this.constants = constants;
+    }
+
+    /** Writes arguments or a result as one graph. {@code what} names them in errors. */
+    public void writeCall(Out out, @Nullable Object[] values, String what) {
+        Spare spare = takeWriter();
+        spare.writer.writeCall(out, values, what);
+        giveBack(spare);
+    }
+
+    public @Nullable Object[] readValues(In in) {
+        GraphReader reader = takeReader();
+        @Nullable Object[] values = reader.readValues(in);
+        giveBack(reader);
+        return values;
+    }
+
+    /** Writes the fields of a shared object's body. */
+    public ObjectTable writeState(Out out, Object body) {
+        Spare spare = takeWriter();
+        spare.writer.writeState(out, body);
+        ObjectTable table = spare.numbering.table();
+        giveBack(spare);
+        return table;
+    }
+
+    /** As {@link #writeState(Out, Object)}, and returns what a {@link #partWriter} needs to go on from there. */
+    public GraphNumbering writeState(Out out, Object body, WriteListener listener) {
+        GraphNumbering numbering = new GraphNumbering();
+        newWriter(numbering, listener).writeState(out, body);
+        return numbering;
+    }
+
+    /** Fills the fields of a blank body. */
+    public ObjectTable readState(In in, Object blank) {
+        GraphReader reader = takeReader();
+        reader.readState(in, blank);
+        ObjectTable table = reader.table();
+        giveBack(reader);
+        return table;
+    }
+
+    /** Reads a live body's state into a blank copy of it. Without {@code reuse}, the copy is only fit to be looked at. */
+    public ObjectTable readCopy(byte[] state, Object blank, Object liveBody, @Nullable Reuse reuse) {
+        GraphReader reader = newReader();
+        reader.readCopy(new In(state), blank, liveBody, reuse);
+        return reader.table();
+    }
+
+    /** Writes the value alone. It has no identity hash codes, so that equal values match. */
+    public EncodedValue encode(@Nullable Object value) {
+        return encode(value, GraphWriter.Hashes.NONE);
+    }
+
+    EncodedValue encode(@Nullable Object value, GraphWriter.Hashes hashes) {
+        Out out = new Out();
+        GraphNumbering numbering = new GraphNumbering();
+        try {
+            newWriter(numbering, null).writeAlone(out, value, hashes);
+            return new EncodedValue(out.toBytes(), numbering.table().objects());
+        } catch (RefusedError | ConcurrentModificationException e) {
+            return new EncodedValue(null, numbering.table().objects());
+        }
+    }
+
+    /** A writer of more values for the state that has that numbering. */
+    public PartWriter partWriter(GraphNumbering numbering, WriteListener listener) {
+        return new PartWriter(newWriter(numbering, listener));
+    }
+
+    /** A writer for a caller that leads the walk, and numbers things, itself. */
+    public StepWriter stepWriter(Numbering numbering, WriteListener listener) {
+        return new StepWriter(newWriter(numbering, listener));
+    }
+
+    GraphWriter newWriter(Numbering numbering, @Nullable WriteListener listener) {
+        return new GraphWriter(this, codecs, constants, numbering, listener);
+    }
+
+    GraphReader newReader() {
+        return new GraphReader(codecs, carried);
+    }
+
+    void setCarried(Object body, List<?> values) {
+        carried.put(body, values);
+    }
+
+    private Spare takeWriter() {
+        Spare spare = spareWriter.getAndSet(null);
+        if (spare == null) {
+            GraphNumbering numbering = new GraphNumbering();
+            spare = new Spare(newWriter(numbering, null), numbering);
+        }
+        return spare;
+    }
+
+    private void giveBack(Spare spare) {
+        spare.writer.clear();
+        spare.numbering.clear();
+        spareWriter.setRelease(spare);
+    }
+
+    private GraphReader takeReader() {
+        GraphReader reader = spareReader.getAndSet(null);
+        return reader == null ? newReader() : reader;
+    }
+
+    private void giveBack(GraphReader reader) {
+        reader.clear();
+        spareReader.setRelease(reader);
+    }
+}

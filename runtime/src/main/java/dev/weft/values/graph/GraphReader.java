@@ -1,0 +1,404 @@
+package dev.weft.values.graph;
+
+import dev.weft.RefusedError;
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Scalars;
+import dev.weft.values.format.SizeLimits;
+import dev.weft.values.format.Tag;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.reflect.WeakIdentityMap;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.OpaqueValue;
+import dev.weft.values.registry.TypeDescriptor;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one graph at a time, for one thread. What it allocates is in proportion to the bytes that it was given, but for
+ * a fixed allowance for empty tables.
+ */
+final class GraphReader implements ReadContext {
+    private static final int SETTLE_ROUNDS = 8;
+    private static final int MOST_KEPT_OBJECTS = 64;
+    private static final int SPARE_TABLE_PLACES = 1 << 22;
+
+    private final CodecRegistry codecs;
+    private final WeakIdentityMap<List<?>> carriedByBody;
+    private final WalkNode root = new WalkNode(null);
+    private final In valueHead = new In(Bytes.NONE);
+    private In in = valueHead;
+    private int start;
+    private ArrayList<Object> objects = new ArrayList<>();
+    private TypeDescriptor[] types = new TypeDescriptor[4];
+    private int typeCount;
+    private @Nullable List<String> longStrings;
+    private @Nullable List<WalkNode> unsettled;
+    private @Nullable List<WalkNode> settledEarly;
+    private @Nullable List<Object> carried;
+    private boolean sharesObjects;
+
+    /** A lambda or an inner object in the state has the body, and may read any of its collections. */
+    private boolean reachesBody;
+
+    /** Parts announced and not yet begun. Each takes a byte or more, so this never exceeds the bytes left. */
+    private long owed;
+
+    private long tablePlaces;
+    private long queuePlaces;
+    private @Nullable Object body;
+    private @Nullable Object live;
+    private @Nullable Reuse reuse;
+
+    /** The objects that today's classes can reach. Worked out only if a removed field holds an object. */
+    private @Nullable BitSet wanted;
+
+    private boolean surveying;
+
+    GraphReader(CodecRegistry codecs, WeakIdentityMap<List<?>> carriedByBody) {
+        this.codecs = codecs;
+        this.carriedByBody = carriedByBody;
+    }
+
+    /** Lets go of the graph that {@link #readValues} or {@link #readState} has read. */
+    void clear() {
+        in = valueHead.reset(Bytes.NONE, 0, 0);
+        root.clear();
+        if (objects.size() > MOST_KEPT_OBJECTS) {
+            objects = new ArrayList<>();
+        }
+        objects.clear();
+        typeCount = 0;
+        longStrings = null;
+        unsettled = null;
+        settledEarly = null;
+        carried = null;
+        body = null;
+        wanted = null;
+        sharesObjects = false;
+        reachesBody = false;
+        tablePlaces = 0;
+        queuePlaces = 0;
+    }
+
+    ObjectTable table() {
+        return ObjectTable.of(objects.toArray());
+    }
+
+    @Nullable
+    Object[] readValues(In from) {
+        in = from;
+        start = from.position();
+        int version = in.u8();
+        if (version != Tag.VERSION) {
+            throw new RefusedError("cannot read a value in format " + version + ": this version of Weft knows format "
+                    + Tag.VERSION + ". Run the newer Weft that wrote it");
+        }
+        @Nullable Object[] roots = parts(in.count());
+        walk(root.begin(RootsCodec.INSTANCE, roots, roots));
+        if (unsettled != null) {
+            if (settledEarly != null) {
+                unsettled.addAll(0, settledEarly);
+            }
+            settle(unsettled);
+        }
+        return roots;
+    }
+
+    /** Reads into a scratch copy of a live body. Without {@code inUse}, what is read is only there to be looked at. */
+    void readCopy(In from, Object scratch, Object liveBody, @Nullable Reuse inUse) {
+        live = liveBody;
+        reuse = inUse;
+        readState(from, scratch);
+    }
+
+    void readState(In from, Object blank) {
+        body = blank;
+        @Nullable Object[] roots = readValues(from);
+        if (roots.length != 1 || roots[0] != blank || in.remaining() > 0) {
+            throw new IllegalArgumentException("malformed input: not the state of a shared object");
+        }
+        if (carried != null) {
+            Object keeper = live != null && reuse != null ? live : blank;
+            carriedByBody.put(keeper, Arrays.asList(carried, carriedByBody.get(keeper)));
+        }
+    }
+
+    private void walk(WalkNode roots) {
+        WalkNode top = roots;
+        int part = -1;
+        try {
+            while (top != null) {
+                if (top.begun < top.parts().length) {
+                    part = top.begun++;
+                    owed--;
+                    top = readPart(top, part);
+                } else {
+                    part = -1;
+                    close(top);
+                    top = top.parent();
+                }
+            }
+        } catch (ValueException e) {
+            throw refusal(e, Objects.requireNonNull(top), part);
+        }
+    }
+
+    /** Returns the node whose parts come next. */
+    private WalkNode readPart(WalkNode parent, int part) {
+        int tag = in.count();
+        if (tag == Tag.HASHED) {
+            int hash = in.i32();
+            return open(parent, part, type(in.count()), hash);
+        }
+        if (tag >= Tag.NEW_TYPE) {
+            return open(parent, part, type(tag), 0);
+        }
+        if (tag == Tag.SAME_OBJECT) {
+            sharesObjects = true;
+            parent.parts()[part] = earlier(objects, body == null ? 0 : 1);
+        } else if (tag == Tag.SAME_STRING) {
+            parent.parts()[part] = earlier(longStrings == null ? List.of() : longStrings, 0);
+        } else {
+            Object value = codecs.literals().canonical(Scalars.read(tag, in));
+            parent.parts()[part] = value;
+            if (value instanceof String text && text.length() >= Tag.LONG_STRING) {
+                longStrings = longStrings == null ? new ArrayList<>() : longStrings;
+                longStrings.add(text);
+            }
+        }
+        return parent;
+    }
+
+    private Object earlier(List<?> known, int first) {
+        int number = in.count();
+        if (number < first || number >= known.size()) {
+            throw new IllegalArgumentException("malformed input: a reference to value " + number);
+        }
+        return known.get(number);
+    }
+
+    private TypeDescriptor type(int tag) {
+        if (tag == Tag.NEW_TYPE) {
+            if (typeCount == types.length) {
+                types = Arrays.copyOf(types, typeCount * 4);
+            }
+            TypeDescriptor type = codecs.readDescriptor(in);
+            types[typeCount++] = type;
+            return type;
+        }
+        if (tag < Tag.FIRST_TYPE || tag - Tag.FIRST_TYPE >= typeCount) {
+            throw new IllegalArgumentException("malformed input: a value with tag " + tag);
+        }
+        return types[tag - Tag.FIRST_TYPE];
+    }
+
+    private WalkNode open(WalkNode parent, int part, TypeDescriptor type, int hash) {
+        int length = in.count();
+        int headAt = in.skip(length);
+        TypeCodec codec = isWanted(parent, part, type) ? type.codec() : type.opaque();
+        if (!codec.hasIdentity()) {
+            Object plain = codec.create(valueHead.reset(in.array(), headAt, length), 0, this);
+            reachesBody |= plain == body;
+            parent.parts()[part] = plain;
+            return parent;
+        }
+        @Nullable Object[] parts = parts(in.count());
+        int number = objects.size();
+        WalkNode node = parent.child();
+        Object value = codec.create(node.head().reset(in.array(), headAt, length), parts.length, this);
+        if (hash != 0) {
+            IdentityHashes.give(value, hash);
+        }
+        Object inUse = reuse == null ? null : reuse.maybeObject(number);
+        node.begin(codec, inUse == null ? value : inUse, parts);
+        node.leftAlone = reuse != null && inUse != null && !reuse.refills(number);
+        node.isReused = inUse != null;
+        node.setNeedsInitialisers(
+                live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED))));
+        node.number = number;
+        node.firstUnsettled = unsettled == null ? 0 : unsettled.size();
+        if (live != null && number == 0) {
+            node.setSelf(live);
+        }
+        objects.add(node.value());
+        parent.parts()[part] = node.value();
+        return node;
+    }
+
+    private @Nullable Object[] parts(int count) {
+        owed += count;
+        if (owed > in.remaining()) {
+            throw new IllegalArgumentException("malformed input: " + owed + " values in " + in.remaining() + " bytes");
+        }
+        return count == 0 ? TypeCodec.NO_PARTS : new Object[count];
+    }
+
+    private void close(WalkNode node) {
+        if (node.leftAlone) {
+            return;
+        }
+        node.codec().fill(node, this);
+        if (node.codec().is(TypeCodec.SETTLES)) {
+            if (unsettled == null) {
+                unsettled = new ArrayList<>();
+            }
+            node.keep();
+            unsettled.add(node);
+        }
+        if (node.codec().is(TypeCodec.HOOKED) && !node.isReused) {
+            resolve(node);
+        }
+    }
+
+    /**
+     * A hook needs the object's parts, so those are settled now, and again with the rest in case they are in a cycle.
+     * As in Java's serialisation, a part that refers back to the object keeps the unresolved one.
+     */
+    private void resolve(WalkNode node) {
+        if (unsettled != null) {
+            List<WalkNode> own = unsettled.subList(node.firstUnsettled, unsettled.size());
+            settledEarly = settledEarly == null ? new ArrayList<>() : settledEarly;
+            for (WalkNode part : own) {
+                try {
+                    part.codec().settle(part);
+                } catch (RuntimeException _) {
+                    // It may depend on an object that is still empty. If not, it throws again at the end.
+                }
+            }
+            settledEarly.addAll(own);
+            own.clear();
+        }
+        Object resolved = node.codec().resolve(node.value());
+        if (resolved != node.value()) {
+            IdentityHashes.give(resolved, System.identityHashCode(node.value()));
+            replace(node, resolved);
+        }
+    }
+
+    /**
+     * The nodes are in post-order, so one round is right for a tree. In a cycle a key may hash a collection that comes
+     * later: then the collections that went wrong are settled again.
+     */
+    private void settle(List<WalkNode> nodes) {
+        boolean mayDependOnLater = (sharesObjects || reachesBody) && nodes.size() > 1;
+        List<WalkNode> due = nodes;
+        for (int round = 1; ; round++) {
+            Map<WalkNode, ValueException> wrong = new LinkedHashMap<>();
+            List<WalkNode> collapsed = new ArrayList<>();
+            for (WalkNode node : due) {
+                try {
+                    node.codec().settle(node);
+                } catch (RuntimeException e) {
+                    wrong.put(node, KeyErrors.thrownWhileSettling(e));
+                }
+            }
+            for (WalkNode node : nodes) {
+                try {
+                    if (!wrong.containsKey(node) && !node.codec().isIntact(node, mayDependOnLater)) {
+                        wrong.put(node, KeyErrors.keysCollapsed());
+                        collapsed.add(node);
+                    }
+                } catch (RuntimeException e) {
+                    wrong.put(node, KeyErrors.thrownWhileSettling(e));
+                }
+            }
+            boolean last = !mayDependOnLater || round == SETTLE_ROUNDS;
+            for (WalkNode node : collapsed) {
+                if (last && node.codec().keepTies(node)) {
+                    wrong.remove(node);
+                }
+            }
+            if (wrong.isEmpty()) {
+                return;
+            }
+            due = List.copyOf(wrong.keySet());
+            if (last) {
+                var first = wrong.entrySet().iterator().next();
+                throw refusal(first.getValue(), first.getKey(), -1);
+            }
+        }
+    }
+
+    /** What only removed fields reach stays as bytes, because its classes may be gone too. */
+    private boolean isWanted(WalkNode parent, int part, TypeDescriptor type) {
+        if (!surveying && !parent.codec().ignores(part)) {
+            return true;
+        }
+        if (surveying || !type.opaque().hasIdentity()) {
+            return false;
+        }
+        if (wanted == null) {
+            GraphReader survey = new GraphReader(codecs, carriedByBody);
+            survey.surveying = true;
+            In whole = new In(in.array(), start, in.position() + in.remaining() - start);
+            wanted = OpaqueValue.wanted(survey.readValues(whole));
+        }
+        return wanted.get(objects.size());
+    }
+
+    private RefusedError refusal(ValueException reason, WalkNode node, int part) {
+        String subject = body == null
+                ? "cannot read the copied value"
+                : "cannot load " + body.getClass().getName();
+        return reason.refusal(subject + node.path(part));
+    }
+
+    // What codecs ask
+
+    @Override
+    public int nextNumber() {
+        return objects.size();
+    }
+
+    @Override
+    public void replace(GraphNode node, Object constant) {
+        WalkNode walked = (WalkNode) node;
+        objects.set(walked.number, constant);
+        Objects.requireNonNull(walked.parent()).parts()[walked.index] = constant;
+    }
+
+    @Override
+    public Object body(Class<?> type) {
+        if (body == null || body.getClass() != type || !objects.isEmpty()) {
+            throw new IllegalArgumentException("malformed input: the state of a " + type.getName() + " out of place");
+        }
+        return body;
+    }
+
+    @Override
+    public int tableSize(int saved, int entries) {
+        int needed = (int) Math.min(1 << 30, 4L * entries + 16);
+        if (saved > needed) {
+            tablePlaces += saved;
+        }
+        return saved > needed && tablePlaces > SPARE_TABLE_PLACES ? needed : saved;
+    }
+
+    @Override
+    public int queueCapacity(int saved) {
+        queuePlaces += saved;
+        if (queuePlaces > SizeLimits.MAX_QUEUE_PLACES) {
+            throw new IllegalArgumentException("malformed input: queues of " + queuePlaces + " places");
+        }
+        return saved;
+    }
+
+    @Override
+    public void hold(Object values) {
+        if (carried == null) {
+            carried = new ArrayList<>();
+        }
+        carried.add(values);
+    }
+}

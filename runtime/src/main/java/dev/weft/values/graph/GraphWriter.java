@@ -1,0 +1,492 @@
+package dev.weft.values.graph;
+
+import dev.weft.values.bytecode.HashUse;
+import dev.weft.values.codec.ArrayCodec;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Scalars;
+import dev.weft.values.format.SizeLimits;
+import dev.weft.values.format.Tag;
+import dev.weft.values.format.Text;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one graph at a time, depth first, for one thread. Calls the application only to list the keys of a library's
+ * hash table, to compare a state's mutable keys, and for a stack trace.
+ */
+final class GraphWriter implements WriteContext {
+
+    private static final Out NOWHERE = new Out(0);
+
+    /** What the bytes are for, which decides what is checked. */
+    private enum Purpose {
+        CALL,
+        STATE,
+        /** They are only compared with others, so nothing is refused that can be written at all. */
+        COMPARISON
+    }
+
+    /** Which of the objects that hash by identity are written with their hash codes. */
+    enum Hashes {
+        NONE,
+        /**
+         * Those inside an object that {@link TypeCodec#keepsHashes keeps hashes}. A call has no more, since many copies of
+         * one argument would all collide in the tables of whoever keeps them.
+         */
+        KEPT,
+        ALL
+    }
+
+    private final GraphCodec graphs;
+    private final CodecRegistry codecs;
+    private final ConstantFinder constants;
+    private final Numbering numbering;
+    private final @Nullable WriteListener listener;
+    private final WalkNode root = new WalkNode(null);
+
+    private Out out = NOWHERE;
+    private Purpose purpose = Purpose.COMPARISON;
+    private Hashes hashes = Hashes.NONE;
+
+    /** The most bytes that the graph may take, and the size of the buffer at which it would have those. */
+    private int limit;
+
+    private long end;
+
+    /** The value whose parts are being written. */
+    private WalkNode top = root;
+
+    /** The walk began at a part of a state, so the nodes of what holds that part are missing. */
+    private boolean isDetached;
+
+    private int objectCount;
+    private int lastHead;
+    private long queuePlaces;
+
+    /** An object that keeps hashes refers to one that was written before it, and so without them. */
+    private boolean lacksHashes;
+
+    // What is left to do once the walk has ended; null for nothing.
+    private @Nullable List<Object> carried;
+    private @Nullable KeyCheck keys;
+    private @Nullable List<ObjectCodec> untried;
+
+    GraphWriter(
+            GraphCodec graphs,
+            CodecRegistry codecs,
+            ConstantFinder constants,
+            Numbering numbering,
+            @Nullable WriteListener listener) {
+        this.graphs = graphs;
+        this.codecs = codecs;
+        this.constants = constants;
+        this.numbering = numbering;
+        this.listener = listener;
+    }
+
+    private void begin(Out to, Purpose why, Hashes which, @Nullable Object[] roots) {
+        out = to;
+        purpose = why;
+        hashes = which;
+        limit = why == Purpose.CALL ? SizeLimits.MAX_CALL_BYTES : SizeLimits.MAX_STATE_BYTES;
+        end = (long) to.size() + limit;
+        top = root.begin(RootsCodec.INSTANCE, roots, roots);
+    }
+
+    /** Lets go of the graph, so that the writer can be used again. */
+    void clear() {
+        out = NOWHERE;
+        root.clear();
+        objectCount = 0;
+        queuePlaces = 0;
+        lacksHashes = false;
+        carried = null;
+        keys = null;
+        untried = null;
+    }
+
+    // Whole graphs
+
+    void writeAlone(Out to, @Nullable Object value, Hashes which) {
+        begin(to, Purpose.COMPARISON, which, new Object[] {value});
+        writeRoots("a field");
+    }
+
+    void writeCall(Out to, @Nullable Object[] values, String what) {
+        writeCall(to, values, what, Hashes.KEPT);
+    }
+
+    private void writeCall(Out to, @Nullable Object[] values, String what, Hashes which) {
+        int start = to.size();
+        begin(to, Purpose.CALL, which, values);
+        writeRoots(what);
+        if (lacksHashes) {
+            out.truncate(start);
+            graphs.newWriter(new GraphNumbering(), null).writeCall(out, values, what, Hashes.ALL);
+        } else if (untried != null) {
+            graphs.newReader().readValues(writtenFrom(start));
+            untried.forEach(ObjectCodec::markTried);
+        }
+    }
+
+    private void writeRoots(String what) {
+        out.u8(Tag.VERSION).varint(top.parts().length);
+        try {
+            walk();
+        } catch (ValueException e) {
+            throw e.refusal("cannot copy " + what + top.path(top.begun - 1));
+        }
+    }
+
+    void writeState(Out to, Object body) {
+        ObjectCodec codec = codecs.ofBody(body.getClass());
+        int start = to.size();
+        begin(to, Purpose.STATE, Hashes.ALL, new Object[] {body});
+        out.u8(Tag.VERSION).u8(1);
+        try {
+            if (codec.dropsFields()) {
+                checkTransients(body, codec);
+            }
+            top.begun = 1;
+            // The body takes number 0 under another identity: a field that holds it holds a reference.
+            numberOf(RootsCodec.INSTANCE, codec);
+            if (listener != null) {
+                listener.value(body, out.size());
+            }
+            open(body, codec.forValue(body));
+            walk();
+            unrepeatableIf(keys != null || carried != null);
+            if (keys != null) {
+                keys.run(graphs, "cannot save " + body.getClass().getName());
+            }
+            if (carried != null) {
+                graphs.setCarried(body, carried);
+            }
+            if (untried != null) {
+                graphs.newReader().readState(writtenFrom(start), codec.scratch());
+                untried.forEach(ObjectCodec::markTried);
+            }
+        } catch (ValueException e) {
+            throw e.refusal("cannot save " + body.getClass().getName() + top.path(top.begun - 1));
+        }
+    }
+
+    private In writtenFrom(int start) {
+        return new In(out.array(), start, out.size() - start);
+    }
+
+    // For a PartWriter, which describes these
+
+    void beginParts(Out to) {
+        begin(to, Purpose.COMPARISON, Hashes.ALL, TypeCodec.NO_PARTS);
+        isDetached = true;
+    }
+
+    void writeDetached(@Nullable Object value) {
+        @Nullable Object[] roots = {value};
+        top = root.begin(RootsCodec.INSTANCE, roots, roots);
+        purpose = Purpose.STATE;
+        walk();
+        purpose = Purpose.COMPARISON;
+        unrepeatableIf(keys != null || carried != null || untried != null);
+    }
+
+    // For a StepWriter, which describes these
+
+    void beginSteps(Out to) {
+        begin(to, Purpose.STATE, Hashes.ALL, TypeCodec.NO_PARTS);
+    }
+
+    WalkNode openBody(Object body) {
+        ObjectCodec codec = codecs.ofBody(body.getClass());
+        unrepeatableIf(codec.mayLoseTransients() || codec.forValue(body) != codec);
+        numberOf(body, codec);
+        open(body, codec);
+        unrepeatableIf(top == root);
+        return top;
+    }
+
+    @Nullable
+    WalkNode openPart(@Nullable Object value) {
+        WalkNode outer = top;
+        write(value);
+        need(0);
+        return top == outer ? null : top;
+    }
+
+    void finishPart() {
+        walkTo(top);
+        leave();
+    }
+
+    void enter(Object value, TypeCodec codec) {
+        top = top.child().begin(codec, value, TypeCodec.NO_PARTS);
+    }
+
+    void leave() {
+        top = Objects.requireNonNull(top.parent());
+    }
+
+    int lastHead() {
+        return lastHead;
+    }
+
+    // The walk
+
+    private void walk() {
+        walkTo(root);
+    }
+
+    private void walkTo(WalkNode last) {
+        while (true) {
+            WalkNode node = top;
+            if (node.begun < node.parts().length) {
+                write(node.parts()[node.begun++]);
+                need(0);
+            } else if (node != last) {
+                leave();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void write(@Nullable Object value) {
+        if (listener != null) {
+            listener.value(value, out.size());
+        }
+        TypeCodec constant = value == null ? null : constants.maybeCompared(value, purpose != Purpose.COMPARISON);
+        if (value != null && constant != null) {
+            open(value, constant);
+        } else if (Scalars.write(value, out) || value == null) {
+            return;
+        } else if (value instanceof String text) {
+            writeLongString(text);
+        } else {
+            writeTyped(value);
+        }
+    }
+
+    private void writeTyped(Object value) {
+        TypeCodec ofClass = codecs.of(value.getClass());
+        TypeCodec codec = ofClass.forValue(value);
+        unrepeatableIf(codec != ofClass && codec.hasIdentity());
+        if (codec instanceof ObjectCodec object && !object.isOrdinary()) {
+            codec = inspect(value, object);
+        }
+        if (purpose == Purpose.CALL && codec.isJdkObject() && isBare() && MeetingPlaces.includes(value.getClass())) {
+            throw MeetingPlaces.refusal(value.getClass());
+        }
+        int number = codec.hasIdentity() ? numberOf(value, codec) : -1;
+        if (number >= 0) {
+            out.u8(Tag.SAME_OBJECT).varint(number);
+            lacksHashes |= hashes == Hashes.KEPT && number < top.keeper;
+            if (listener != null) {
+                listener.repeatedObject(number);
+            }
+        } else {
+            if (codec.hasIdentity() && needsHash(value, codec)) {
+                out.u8(Tag.HASHED).i32(System.identityHashCode(value));
+            }
+            open(value, codec);
+        }
+    }
+
+    private void unrepeatableIf(boolean condition) {
+        if (listener != null && condition) {
+            listener.unrepeatable();
+        }
+    }
+
+    /** Negative if the object is met for the first time. */
+    private int numberOf(Object value, TypeCodec codec) {
+        int number = numbering.numberOfObject(value, codec);
+        objectCount += number < 0 ? 1 : 0;
+        return number;
+    }
+
+    /** The codec that writes an object which may be a constant, or has transient fields. */
+    private TypeCodec inspect(Object value, ObjectCodec plain) {
+        unrepeatableIf(isDetached && plain.mayBeSentinel()); // whether it is one depends on what holds it
+        TypeCodec codec = constants.codecOf(value, plain, top);
+        if (codec instanceof ObjectCodec object && object.dropsFields() && purpose != Purpose.COMPARISON) {
+            if (purpose == Purpose.STATE) {
+                unrepeatableIf(true);
+                keys = keys == null ? new KeyCheck() : keys;
+                keys.note(top);
+            }
+            checkTransients(value, object);
+        }
+        return codec;
+    }
+
+    private boolean needsHash(Object value, TypeCodec codec) {
+        if (hashes == Hashes.NONE || (hashes == Hashes.KEPT && top.keeper < 0) || codec instanceof ArrayCodec) {
+            return false;
+        }
+        boolean byIdentity = codec instanceof ObjectCodec object
+                ? object.hashesByIdentity()
+                : HashUse.of(value.getClass()).byIdentity();
+        // A collection's own nodes are no keys.
+        return byIdentity && !(value instanceof Iterable && codec.keepsHashes());
+    }
+
+    /** Hooks are tried on a copy when their class is first written, lest a state be saved that never loads. */
+    private void checkTransients(Object value, ObjectCodec codec) {
+        unrepeatableIf(codec.mayLoseTransients());
+        codec.requireRepeatableTransients(value);
+        if (codec.isUntried() && (untried == null || !untried.contains(codec))) {
+            untried = untried == null ? new ArrayList<>() : untried;
+            untried.add(codec);
+        }
+    }
+
+    /** Whether the next value is passed by itself or in a lambda. A lock inside a copied object guards that copy. */
+    private boolean isBare() {
+        return top.parent() == null || top.value().getClass().isHidden();
+    }
+
+    boolean mayChangeHash(@Nullable Object key) {
+        if (key == null || key instanceof String || key instanceof Integer || key instanceof Long) {
+            return false;
+        }
+        TypeCodec codec = codecs.of(key.getClass());
+        return codec.hasIdentity() && !codec.is(TypeCodec.IMMUTABLE);
+    }
+
+    private void writeLongString(String text) {
+        int number = numbering.numberOfString(text);
+        if (number < 0) {
+            out.u8(Tag.STRING);
+            text(text);
+        } else {
+            out.u8(Tag.SAME_STRING).varint(number);
+            if (listener != null) {
+                listener.repeatedString();
+            }
+        }
+    }
+
+    private void open(Object value, TypeCodec codec) {
+        int type = numbering.numberOfType(codec);
+        if (type < 0) {
+            out.u8(Tag.NEW_TYPE).bytes(codec.descriptor());
+        } else {
+            out.varint((long) Tag.FIRST_TYPE + type);
+        }
+        @Nullable Object[] parts = writeHead(value, codec);
+        if (listener != null) {
+            listener.opened(codec, type, parts.length);
+        }
+        need(parts.length);
+        if (parts.length > 0) {
+            int keeper = top.keeper;
+            top = top.child().begin(codec, value, parts);
+            top.keeper = keeper < 0 && codec.keepsHashes() ? objectCount - 1 : keeper;
+        }
+    }
+
+    /** Writes what comes between the value's type and its parts, and returns those. */
+    @Nullable
+    Object[] writeHead(Object value, TypeCodec codec) {
+        lastHead = out.size();
+        if (codec instanceof ArrayCodec array && !(value instanceof Object[])) {
+            // Its length is known, so a long head need not move up.
+            long length = (long) Array.getLength(value) * array.width();
+            need(length);
+            array.writeElements(value, out.varint(length));
+            out.u8(0);
+            return TypeCodec.NO_PARTS;
+        }
+        int headAt = out.u8(0).size();
+        @Nullable Object[] parts = codec.write(value, this);
+        setHeadLength(headAt);
+        if (codec.hasIdentity()) {
+            out.varint(parts.length);
+        }
+        return parts;
+    }
+
+    /** One byte was left for the length; a longer head moves up to make room. */
+    private void setHeadLength(int headAt) {
+        int length = out.size() - headAt;
+        if (length < 0x80) {
+            out.array()[headAt - 1] = (byte) length;
+            return;
+        }
+        int extra = (31 - Integer.numberOfLeadingZeros(length)) / 7;
+        out.reserve(extra);
+        System.arraycopy(out.array(), headAt, out.array(), headAt + extra, length);
+        out.truncate(headAt - 1);
+        out.varint(length).truncate(headAt + extra + length);
+    }
+
+    // What codecs ask
+
+    @Override
+    public Out out() {
+        return out;
+    }
+
+    @Override
+    public void text(String text) {
+        need(text.length());
+        Text.write(out, text);
+    }
+
+    @Override
+    public void need(long bytes) {
+        if (out.size() + bytes > end) {
+            throw new ValueException("the whole value would take more than the limit of " + (limit >> 20)
+                    + " MB. Split the data over several calls or shared objects");
+        }
+    }
+
+    @Override
+    public void countQueuePlaces(int places) {
+        queuePlaces += places;
+        if (queuePlaces > SizeLimits.MAX_QUEUE_PLACES) {
+            throw new ValueException("its ArrayBlockingQueues have more than " + SizeLimits.MAX_QUEUE_PLACES
+                    + " places. Use a LinkedBlockingQueue of the same capacity");
+        }
+    }
+
+    @Override
+    public void requireDistinct(@Nullable Object[] parts, int first, int stride) {
+        if (purpose != Purpose.STATE) {
+            return;
+        }
+        int mutable = first;
+        while (mutable < parts.length && !mayChangeHash(parts[mutable])) {
+            mutable += stride;
+        }
+        if (mutable < parts.length) {
+            unrepeatableIf(true);
+            Set<@Nullable Object> keys = HashSet.newHashSet(parts.length / stride);
+            for (int i = first; i < parts.length; i += stride) {
+                if (!keys.add(parts[i])) {
+                    throw KeyErrors.keysCollapsed();
+                }
+            }
+        }
+    }
+
+    @Override
+    public void hold(Object values) {
+        if (carried == null) {
+            carried = new ArrayList<>();
+        }
+        carried.add(values);
+    }
+}

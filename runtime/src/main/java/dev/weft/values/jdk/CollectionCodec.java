@@ -1,0 +1,199 @@
+package dev.weft.values.jdk;
+
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Tag;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.ConcurrentModificationException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JDK collection or map, written as its elements, or as keys and values in turn, in the order in which adding them
+ * gives the same order again. A comparator, if the class takes one, comes first.
+ */
+@SuppressWarnings("unchecked")
+public class CollectionCodec extends TypeCodec {
+    private final @Nullable Supplier<Object> empty;
+    private final @Nullable FieldSlot first;
+
+    /** For a subclass that overrides {@link #create}. */
+    CollectionCodec(String name, int traits) {
+        this(name, traits, null, null);
+    }
+
+    CollectionCodec(String name, int traits, Supplier<Object> empty) {
+        this(name, traits, empty, null);
+    }
+
+    /** {@code first} is the field that the first part goes into, if that part is not an element. */
+    CollectionCodec(String name, int traits, @Nullable Supplier<Object> empty, @Nullable FieldSlot first) {
+        super(new TypeLayout(TypeLayout.Form.JDK, name), traits);
+        this.empty = empty;
+        this.first = first;
+    }
+
+    /** The object that has the field {@code first}. */
+    Object ownerOfFirst(Object value) {
+        return value;
+    }
+
+    /** How many parts come before the elements. */
+    int offset() {
+        return first == null ? 0 : 1;
+    }
+
+    @Override
+    public @Nullable Object[] write(Object value, WriteContext writer) {
+        @Nullable Object[] parts = partsOf(value);
+        if (is(SETTLES) && (value instanceof Map || value instanceof Set) && !isSorted(value)) {
+            writer.requireDistinct(parts, offset(), value instanceof Map ? 2 : 1);
+        }
+        return parts;
+    }
+
+    private static boolean isSorted(Object value) {
+        return value instanceof SortedMap || value instanceof SortedSet;
+    }
+
+    private @Nullable Object[] partsOf(Object value) {
+        if (first == null && value instanceof Collection<?> elements) {
+            return elements.toArray();
+        }
+        if (first == null && value instanceof HashMap<?, ?> map) {
+            return keysAndValues(map);
+        }
+        List<@Nullable Object> parts = new ArrayList<>();
+        if (first != null) {
+            parts.add(first.get(ownerOfFirst(value)));
+        }
+        if (value instanceof Properties properties) {
+            // Only its iterator takes no lock.
+            for (var entry : properties.entrySet()) {
+                Collections.addAll(parts, entry.getKey(), entry.getValue());
+            }
+        } else if (value instanceof Map<?, ?> map) {
+            map.forEach((key, mapped) -> {
+                parts.add(key);
+                parts.add(mapped);
+            });
+        } else {
+            parts.addAll((Collection<?>) value);
+        }
+        return parts.toArray();
+    }
+
+    private static @Nullable Object[] keysAndValues(Map<?, ?> map) {
+        @Nullable Object[] parts = new Object[2 * map.size()];
+        int[] next = {0};
+        map.forEach((key, mapped) -> {
+            if (next[0] < parts.length) {
+                parts[next[0]] = key;
+                parts[next[0] + 1] = mapped;
+            }
+            next[0] += 2;
+        });
+        if (next[0] != parts.length) {
+            throw new ConcurrentModificationException();
+        }
+        return parts;
+    }
+
+    @Override
+    public Object create(In head, int parts, ReadContext reader) {
+        return Objects.requireNonNull(empty).get();
+    }
+
+    @Override
+    public void fill(GraphNode node, ReadContext reader) {
+        if (first != null) {
+            first.set(ownerOfFirst(node.value()), node.parts()[0]);
+        }
+        if (!is(SETTLES)) {
+            settle(node);
+        }
+    }
+
+    @Override
+    public void settle(GraphNode node) {
+        @Nullable Object[] parts = node.parts();
+        if (node.value() instanceof Map<?, ?> map) {
+            map.clear();
+            for (int i = offset(); i < parts.length; i += 2) {
+                ((Map<@Nullable Object, @Nullable Object>) map).put(parts[i], parts[i + 1]);
+            }
+        } else if (node.value() instanceof List<?> list) {
+            list.clear();
+            ((List<@Nullable Object>) list).addAll(Arrays.asList(parts));
+        } else {
+            var elements = (Collection<@Nullable Object>) node.value();
+            elements.clear();
+            for (int i = offset(); i < parts.length; i++) {
+                elements.add(parts[i]);
+            }
+        }
+    }
+
+    /** Keys that have come to compare equal all stay, in their saved order, as they would in one process. */
+    @Override
+    public boolean keepTies(GraphNode node) {
+        if (first == null || !isSorted(node.value())) {
+            return false;
+        }
+        Comparator<Object> append = (_, _) -> 1;
+        first.set(ownerOfFirst(node.value()), append);
+        settle(node);
+        first.set(ownerOfFirst(node.value()), node.parts()[0]);
+        return true;
+    }
+
+    @Override
+    public boolean isIntact(GraphNode node, boolean thorough) {
+        int stride = node.value() instanceof Map ? 2 : 1;
+        Collection<?> keys = node.value() instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) node.value();
+        if (!(keys instanceof Set)) {
+            return true;
+        }
+        for (int i = offset(); thorough && i < node.parts().length; i += stride) {
+            if (!keys.contains(node.parts()[i])) {
+                return false;
+            }
+        }
+        return keys.size() == (node.parts().length - offset()) / stride;
+    }
+
+    @Override
+    public String step(GraphNode node, int part) {
+        int index = part - offset();
+        if (index < 0) {
+            return "." + Objects.requireNonNull(first).field().getName();
+        }
+        if (!(node.value() instanceof Map)) {
+            return "[" + index + "]";
+        }
+        Object key = index % 2 == 0 ? null : node.parts()[part - 1];
+        boolean printable = (key instanceof String text
+                        && text.length() < Tag.LONG_STRING
+                        && text.chars().noneMatch(Character::isISOControl))
+                || key instanceof Integer
+                || key instanceof Long;
+        return printable ? "[" + key + "]" : (index % 2 == 0 ? "[key " : "[value ") + index / 2 + "]";
+    }
+}

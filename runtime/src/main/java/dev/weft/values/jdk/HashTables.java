@@ -1,0 +1,142 @@
+package dev.weft.values.jdk;
+
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.wire.In;
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Hashtable;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Hash collections are read with the table size that they had, since their order follows from it. */
+@SuppressWarnings({"JdkObsolete", "unchecked"})
+final class HashTables {
+    private static final int TRAITS = TypeCodec.REFILLABLE | TypeCodec.SETTLES;
+    private static final int DEFAULT_SIZE = 16;
+
+    private HashTables() {}
+
+    static TypeCodec codec(String name) {
+        return switch (name) {
+            case "java.util.Hashtable" -> new Legacy(name);
+            case "java.util.concurrent.ConcurrentHashMap" -> new Concurrent(name);
+            default -> new Plain(name);
+        };
+    }
+
+    /** Until a map has a table, a field holds the size that it will have, or zero for the default. */
+    private static long size(@Nullable Object table, long planned) {
+        return table != null ? Array.getLength(table) : planned > 0 ? planned : DEFAULT_SIZE;
+    }
+
+    /** A load factor near zero would let a few entries grow a table without bound. */
+    private static float loadFactor(In head) {
+        return Math.max(0.05f, Float.intBitsToFloat(head.i32()));
+    }
+
+    private static final class Plain extends CollectionCodec {
+        private static final FieldSlot TABLE = FieldSlot.of(HashMap.class, "table");
+        private static final FieldSlot THRESHOLD = FieldSlot.of(HashMap.class, "threshold");
+        private static final FieldSlot LOAD_FACTOR = FieldSlot.of(HashMap.class, "loadFactor");
+        private static final FieldSlot MAP = FieldSlot.of(HashSet.class, "map");
+
+        private final boolean isSet;
+
+        Plain(String name) {
+            super(name, TRAITS);
+            isSet = name.equals(HashSet.class.getName());
+        }
+
+        @Override
+        public @Nullable Object[] write(Object value, WriteContext writer) {
+            Object map = isSet ? MAP.require(value) : value;
+            writer.out().varint(size(TABLE.get(map), THRESHOLD.bits(map))).i32((int) LOAD_FACTOR.bits(map));
+            return super.write(value, writer);
+        }
+
+        @Override
+        public Object create(In head, int parts, ReadContext reader) {
+            int size = reader.tableSize(head.count(), parts);
+            return isSet ? new HashSet<>(size, loadFactor(head)) : new HashMap<>(size, loadFactor(head));
+        }
+
+        @Override
+        public void settle(GraphNode node) {
+            if (isSet || node.parts().length == 0) {
+                super.settle(node);
+                return;
+            }
+            // merge and compute leave a table one entry over its threshold, where put would grow it.
+            var map = (Map<@Nullable Object, @Nullable Object>) node.value();
+            int last = node.parts().length - 2;
+            map.clear();
+            for (int i = 0; i < last; i += 2) {
+                map.put(node.parts()[i], node.parts()[i + 1]);
+            }
+            long threshold = THRESHOLD.bits(map);
+            if (last > 0) {
+                THRESHOLD.setBits(map, threshold + 1);
+            }
+            map.put(node.parts()[last], node.parts()[last + 1]);
+            if (last > 0 && THRESHOLD.bits(map) == threshold + 1) {
+                THRESHOLD.setBits(map, threshold);
+            }
+        }
+    }
+
+    private static final class Concurrent extends CollectionCodec {
+        private static final FieldSlot TABLE = FieldSlot.of(ConcurrentHashMap.class, "table");
+        private static final FieldSlot PLANNED = FieldSlot.of(ConcurrentHashMap.class, "sizeCtl");
+
+        Concurrent(String name) {
+            super(name, TRAITS);
+        }
+
+        @Override
+        public @Nullable Object[] write(Object value, WriteContext writer) {
+            writer.out().varint(size(TABLE.get(value), PLANNED.bits(value)));
+            return super.write(value, writer);
+        }
+
+        @Override
+        public Object create(In head, int parts, ReadContext reader) {
+            Object map = new ConcurrentHashMap<>();
+            PLANNED.setBits(map, Integer.highestOneBit(reader.tableSize(head.count(), parts)));
+            return map;
+        }
+    }
+
+    private static final class Legacy extends CollectionCodec {
+        private static final FieldSlot TABLE = FieldSlot.of(Hashtable.class, "table");
+        private static final FieldSlot LOAD_FACTOR = FieldSlot.of(Hashtable.class, "loadFactor");
+
+        Legacy(String name) {
+            super(name, SETTLES);
+        }
+
+        /** In reverse, since a new entry goes to the front of its bucket. */
+        @Override
+        public @Nullable Object[] write(Object value, WriteContext writer) {
+            writer.out().varint(size(TABLE.get(value), 0)).i32((int) LOAD_FACTOR.bits(value));
+            List<Object> parts = new ArrayList<>();
+            for (var entry : ((Map<?, ?>) value).entrySet()) {
+                parts.add(entry.getValue());
+                parts.add(entry.getKey());
+            }
+            return parts.reversed().toArray();
+        }
+
+        @Override
+        public Object create(In head, int parts, ReadContext reader) {
+            return new Hashtable<>(reader.tableSize(head.count(), parts), loadFactor(head));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package dev.weft.values.jdk;
+
+import static dev.weft.values.codec.FunctionCodec.headOnly;
+import static dev.weft.values.codec.FunctionCodec.mutable;
+
+import dev.weft.values.codec.FunctionCodec;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Primitive;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.RawMemory;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks, counters and latches. Who holds or waits for one is not state: a lock is read unlocked, and a barrier with
+ * nobody at it. A lock, its conditions and its read and write halves are ordinary objects that share one "sync".
+ */
+final class JdkSynchronizers {
+    private JdkSynchronizers() {}
+
+    static @Nullable TypeCodec maybeCodec(String name) {
+        return switch (name.substring("java.util.concurrent.".length())) {
+            case "locks.ReentrantLock$FairSync" -> sync(name, ReentrantLock.class, () -> new ReentrantLock(true));
+            case "locks.ReentrantLock$NonfairSync" -> sync(name, ReentrantLock.class, ReentrantLock::new);
+            case "locks.ReentrantReadWriteLock$FairSync" ->
+                sync(name, ReentrantReadWriteLock.class, () -> new ReentrantReadWriteLock(true));
+            case "locks.ReentrantReadWriteLock$NonfairSync" ->
+                sync(name, ReentrantReadWriteLock.class, ReentrantReadWriteLock::new);
+            case "locks.StampedLock" -> stateless(name, StampedLock::new);
+            case "Semaphore" -> semaphores(name);
+            case "CountDownLatch" -> latches(name);
+            case "CyclicBarrier" -> barriers(name);
+            case "SynchronousQueue" -> {
+                FieldSlot fair = FieldSlot.of(SynchronousQueue.class, "fair");
+                yield FunctionCodec.object(
+                        name,
+                        TypeCodec.REFILLABLE,
+                        headOnly((v, w) -> w.out().bool(fair.bits(v) != 0)),
+                        (head, parts, r) -> new SynchronousQueue<>(head.bool()),
+                        (v, node) -> {});
+            }
+            case "atomic.LongAdder" ->
+                mutable(name, LongAdder::new, (v, w) -> w.out().i64(v.sum()), (v, in) -> {
+                    v.reset();
+                    v.add(in.i64());
+                });
+            case "atomic.DoubleAdder" ->
+                mutable(name, DoubleAdder::new, (v, w) -> w.out().i64(Primitive.bits(v.sum())), (v, in) -> {
+                    v.reset();
+                    v.add(Double.longBitsToDouble(in.i64()));
+                });
+            case "atomic.LongAccumulator" -> accumulators(name, LongAccumulator.class, LongAccumulator::get);
+            case "atomic.DoubleAccumulator" -> accumulators(name, DoubleAccumulator.class, DoubleAccumulator::get);
+            default -> null;
+        };
+    }
+
+    private static TypeCodec sync(String name, Class<?> lockType, Supplier<Object> locks) {
+        FieldSlot sync = FieldSlot.of(lockType, "sync");
+        return stateless(name, () -> sync.require(locks.get()));
+    }
+
+    private static TypeCodec stateless(String name, Supplier<Object> fresh) {
+        return mutable(name, fresh, (v, w) -> {}, (v, in) -> {});
+    }
+
+    private static TypeCodec semaphores(String name) {
+        return FunctionCodec.<Semaphore>object(
+                name,
+                TypeCodec.REFILLABLE,
+                headOnly((v, w) -> w.out().bool(v.isFair()).i32(v.availablePermits() + BorrowedPermits.of(v))),
+                (head, parts, r) -> new Semaphore(0, head.bool()),
+                (v, node) -> {
+                    Counts.STATE.setBits(
+                            Counts.SEMAPHORE.require(v), node.head().i32() - BorrowedPermits.of(v));
+                    // Wakes whoever can go on now.
+                    v.release(0);
+                });
+    }
+
+    private static TypeCodec latches(String name) {
+        return mutable(
+                name,
+                () -> new CountDownLatch(0),
+                (v, w) -> w.out().i32((int) v.getCount()),
+                (v, in) -> Counts.STATE.setBits(Counts.LATCH.require(v), in.i32()));
+    }
+
+    private static final class Counts {
+        static final FieldSlot SEMAPHORE = FieldSlot.of(Semaphore.class, "sync");
+        static final FieldSlot LATCH = FieldSlot.of(CountDownLatch.class, "sync");
+        static final FieldSlot STATE =
+                FieldSlot.of(java.util.concurrent.locks.AbstractQueuedSynchronizer.class, "state");
+    }
+
+    private static TypeCodec barriers(String name) {
+        FieldSlot action = FieldSlot.of(CyclicBarrier.class, "barrierCommand");
+        return FunctionCodec.<CyclicBarrier>object(
+                name,
+                TypeCodec.REFILLABLE,
+                (v, w) -> {
+                    w.out().i32(v.getParties());
+                    return new Object[] {action.get(v)};
+                },
+                (head, parts, r) -> new CyclicBarrier(head.i32()),
+                (v, node) -> action.set(v, node.parts()[0]));
+    }
+
+    private static <T> TypeCodec accumulators(String name, Class<T> type, Function<T, Object> total) {
+
+        FieldSlot function = FieldSlot.of(type, "function");
+        FieldSlot identity = FieldSlot.of(type, "identity");
+        FieldSlot base = FieldSlot.of(type, "base");
+        FieldSlot cells = FieldSlot.of(type, "cells");
+        return FunctionCodec.<T>object(
+                name,
+                TypeCodec.REFILLABLE,
+                (v, w) -> {
+                    w.out().i64(identity.bits(v)).i64(Primitive.bits(total.apply(v)));
+                    return new Object[] {function.get(v)};
+                },
+                (head, parts, r) -> type.cast(RawMemory.blank(type)),
+                (v, node) -> {
+                    function.set(v, node.parts()[0]);
+                    identity.setBits(v, node.head().i64());
+                    base.setBits(v, node.head().i64());
+                    cells.set(v, null);
+                });
+    }
+}

@@ -1,0 +1,259 @@
+package dev.weft.values.jdk;
+
+import static dev.weft.values.codec.FunctionCodec.mutable;
+import static dev.weft.values.codec.FunctionCodec.value;
+
+import dev.weft.values.codec.FunctionCodec;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Primitive;
+import dev.weft.values.format.Text;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.naming.AppClasses;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.JdkAccess;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.io.File;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.sql.Timestamp;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.Date;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers, names and other JDK classes that have no parts. */
+@SuppressWarnings({"JavaUtilDate", "JdkObsolete"})
+final class JdkValues {
+
+    private JdkValues() {}
+
+    static @Nullable TypeCodec maybeCodec(String name, AppClasses classes) {
+        return switch (name) {
+            case "java.lang.Byte", "java.lang.Short", "java.lang.Character", "java.lang.Float", "java.lang.Double" -> {
+                Primitive primitive = Primitive.ofBox(Classes.jdkClass(name));
+                yield value(
+                        name,
+                        (v, w) -> primitive.write(w.out(), Primitive.bits(v)),
+                        (in, r) -> primitive.box(primitive.read(in)));
+            }
+            case "java.math.BigInteger" -> value(name, JdkValues::write, (in, r) -> integer(in.bytes()));
+            case "java.math.BigDecimal" ->
+                value(
+                        name,
+                        (BigDecimal v, WriteContext w) ->
+                                write(v.unscaledValue(), w).i32(v.scale()),
+                        (in, r) -> decimal(integer(in.bytes()), in.i32()));
+            case "java.math.MathContext" -> text(name, MathContext::toString, JdkValues::context);
+            case "java.util.UUID" ->
+                value(
+                        name,
+                        (UUID v, WriteContext w) ->
+                                w.out().i64(v.getMostSignificantBits()).i64(v.getLeastSignificantBits()),
+                        (in, r) -> new UUID(in.i64(), in.i64()));
+            case "java.lang.Class" ->
+                FunctionCodec.<Class<?>>value(
+                        name,
+                        (v, w) -> w.text(classes.requireNamed(v).getName()),
+                        (in, r) -> classes.classNamed(Text.read(in)));
+            case "java.net.URI" -> text(name, URI::toString, URI::create);
+            case "java.io.File" -> text(name, File::getPath, File::new);
+            case "java.nio.file.Path" -> text(name, JdkValues::pathName, Path::of);
+            case "java.nio.charset.Charset" -> text(name, Charset::name, Charset::forName);
+            case "java.util.Currency" -> {
+                IdentityHashes.fixCurrencies();
+                yield text(name, Currency::getCurrencyCode, Currency::getInstance);
+            }
+
+            case "java.util.Locale" -> value(name, JdkValues::writeLocale, (in, r) -> readLocale(in));
+            case "java.util.regex.Pattern" ->
+                value(
+                        name,
+                        (Pattern v, WriteContext w) -> {
+                            w.text(v.pattern());
+                            w.out().i32((int) PatternFlags.SLOT.bits(v));
+                        },
+                        (in, r) -> Pattern.compile(Text.read(in), in.i32()));
+            case "java.lang.StackTraceElement" -> new StackFrameCodec();
+            case "java.lang.String$CaseInsensitiveComparator" -> constant(name, String.CASE_INSENSITIVE_ORDER);
+            case "java.util.Collections$ReverseComparator" -> constant(name, Collections.reverseOrder());
+            case "java.util.Collections$EmptyList" -> constant(name, Collections.emptyList());
+            case "java.util.Collections$EmptySet" -> constant(name, Collections.emptySet());
+            case "java.util.Collections$EmptyMap" -> constant(name, Collections.emptyMap());
+            case "java.util.Collections$UnmodifiableNavigableSet$EmptyNavigableSet" ->
+                constant(name, Collections.emptyNavigableSet());
+            case "java.util.Collections$UnmodifiableNavigableMap$EmptyNavigableMap" ->
+                constant(name, Collections.emptyNavigableMap());
+            case "java.lang.StringBuilder" ->
+                mutable(
+                        name,
+                        StringBuilder::new,
+                        JdkValues::writeChars,
+                        (v, in) -> v.replace(0, v.length(), Text.read(in)));
+            case "java.lang.StringBuffer" -> stringBuffers(name);
+            case "java.util.BitSet" ->
+                mutable(
+                        name,
+                        BitSet::new,
+                        (v, w) -> {
+                            w.need(v.length() / 8);
+                            w.out().bytes(v.toByteArray());
+                        },
+                        (v, in) -> {
+                            v.clear();
+                            v.or(BitSet.valueOf(in.bytes()));
+                        });
+            case "java.util.Date" -> date(name, () -> new Date(0));
+            case "java.sql.Date" -> date(name, () -> new java.sql.Date(0));
+            case "java.sql.Time" -> date(name, () -> new java.sql.Time(0));
+            case "java.sql.Timestamp" ->
+                mutable(
+                        name,
+                        () -> new Timestamp(0),
+                        (v, w) -> w.out().i64(v.getTime()).i32(v.getNanos()),
+                        (v, in) -> {
+                            v.setTime(in.i64());
+                            v.setNanos(in.i32());
+                        });
+            case "java.util.SplittableRandom" -> splittableRandoms(name);
+            default -> name.equals(JdkTypes.LOGGER) ? loggers(name, classes) : null;
+        };
+    }
+
+    /** The flags that a pattern was compiled with; {@link Pattern#flags} mixes in those that it sets inline. */
+    private static final class PatternFlags {
+        static final FieldSlot SLOT = FieldSlot.of(Pattern.class, "flags");
+    }
+
+    private static <T> TypeCodec text(String name, Function<T, String> print, Function<String, T> parse) {
+        return FunctionCodec.<T>value(name, (v, w) -> w.text(print.apply(v)), (in, r) -> parse.apply(Text.read(in)));
+    }
+
+    private static TypeCodec loggers(String name, AppClasses classes) {
+        return value(
+                name,
+                (v, w) -> w.text((String) call(classes.classNamed(JdkTypes.LOGGER), "getName", v)),
+                (in, r) -> call(classes.classNamed(JdkTypes.LOGGER + "Factory"), "getLogger", null, Text.read(in)));
+    }
+
+    private static Object call(Class<?> owner, String method, @Nullable Object target, String... arguments) {
+        try {
+            Class<?>[] types =
+                    Collections.nCopies(arguments.length, String.class).toArray(new Class<?>[0]);
+            return owner.getMethod(method, types).invoke(target, (Object[]) arguments);
+        } catch (ReflectiveOperationException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    private static TypeCodec constant(String name, Object only) {
+        return value(name, (v, w) -> {}, (in, r) -> only);
+    }
+
+    private static TypeCodec date(String name, Supplier<Date> empty) {
+        return mutable(name, empty, (v, w) -> w.out().i64(v.getTime()), (v, in) -> v.setTime(in.i64()));
+    }
+
+    private static TypeCodec splittableRandoms(String name) {
+        FieldSlot seed = FieldSlot.of(SplittableRandom.class, "seed");
+        FieldSlot gamma = FieldSlot.of(SplittableRandom.class, "gamma");
+        return mutable(
+                name,
+                () -> new SplittableRandom(0),
+                (v, w) -> w.out().i64(seed.bits(v)).i64(gamma.bits(v)),
+                (v, in) -> {
+                    seed.setBits(v, in.i64());
+                    gamma.setBits(v, in.i64());
+                });
+    }
+
+    /** {@code valueOf} gives the constants themselves, which a compare-and-set may expect. */
+    private static BigInteger integer(byte[] bytes) {
+        BigInteger value = new BigInteger(bytes);
+        return bytes.length == 1 ? BigInteger.valueOf(value.longValue()) : value;
+    }
+
+    private static MathContext context(String text) {
+        return JdkConstants.among(
+                new MathContext(text),
+                MathContext.UNLIMITED,
+                MathContext.DECIMAL32,
+                MathContext.DECIMAL64,
+                MathContext.DECIMAL128);
+    }
+
+    private static BigDecimal decimal(BigInteger unscaled, int scale) {
+        return unscaled.bitLength() < Long.SIZE
+                ? BigDecimal.valueOf(unscaled.longValue(), scale)
+                : new BigDecimal(unscaled, scale);
+    }
+
+    private static Out write(BigInteger value, WriteContext writer) {
+        writer.need(value.bitLength() / 8);
+        return writer.out().bytes(value.toByteArray());
+    }
+
+    /** Read without its monitor, and never refilled; see {@link JdkCollections}. */
+    private static TypeCodec stringBuffers(String name) {
+        List<FieldSlot> slots = Stream.of("value", "coder", "count")
+                .map(field -> FieldSlot.of(StringBuffer.class, field))
+                .toList();
+        return FunctionCodec.<StringBuffer>object(
+                name,
+                0,
+                FunctionCodec.headOnly((buffer, writer) -> {
+                    @SuppressWarnings("UnnecessaryStringBuilder") // it takes over the buffer's insides
+                    StringBuilder view = new StringBuilder(0);
+                    slots.forEach(slot -> slot.copy(buffer, view));
+                    writeChars(view, writer);
+                }),
+                (head, parts, reader) -> new StringBuffer(),
+                (buffer, node) -> buffer.append(Text.read(node.head())));
+    }
+
+    private static void writeChars(CharSequence chars, WriteContext writer) {
+        writer.need(chars.length());
+        writer.text(chars.toString());
+    }
+
+    private static String pathName(Path path) {
+        if (path.getFileSystem() != java.nio.file.FileSystems.getDefault()) {
+            throw new ValueException("the path belongs to a file system that only this process has open. Use its URI");
+        }
+        return path.toString();
+    }
+
+    /** A language tag cannot hold every locale that {@link Locale#of} makes, and those three names hold no script. */
+    private static void writeLocale(Locale locale, WriteContext writer) {
+        boolean plain = locale.equals(Locale.of(locale.getLanguage(), locale.getCountry(), locale.getVariant()));
+        writer.out().bool(plain);
+        if (plain) {
+            writer.out()
+                    .string(locale.getLanguage())
+                    .string(locale.getCountry())
+                    .string(locale.getVariant());
+        } else {
+            writer.out().string(locale.toLanguageTag());
+        }
+    }
+
+    private static Locale readLocale(In in) {
+        return in.bool() ? Locale.of(in.string(), in.string(), in.string()) : Locale.forLanguageTag(in.string());
+    }
+}

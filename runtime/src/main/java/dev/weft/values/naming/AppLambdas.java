@@ -1,0 +1,281 @@
+package dev.weft.values.naming;
+
+import dev.weft.values.bytecode.ClassFiles;
+import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.JdkAccess;
+import dev.weft.values.reflect.RawMemory;
+import java.io.Serializable;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the class of an application's lambda, and makes such a class again from the name. The weaver makes every lambda
+ * serializable, which is how its class can be asked what it was made from. Its captured values are ordinary fields.
+ *
+ * <p>javac numbers lambda bodies, so an edit can give a saved name to another lambda. A body is therefore found by its
+ * fingerprint. An edited one is accepted only if it cannot be mistaken: it is its method's only lambda of that
+ * signature, before and after, and no two captured values could have swapped places.
+ */
+public final class AppLambdas {
+    private static final int WORDS = 12;
+
+    private AppLambdas() {}
+
+    /** The words of a layout's origin, in this order. */
+    private record LambdaSite(
+            String factory,
+            String method,
+            String erased,
+            String instantiated,
+            String markers,
+            String bridges,
+            int bodyKind,
+            String bodyOwner,
+            String bodyName,
+            String bodyType,
+            long fingerprint,
+            boolean unmistakable) {
+
+        static LambdaSite parse(String origin) {
+            String[] w = origin.split("\n", -1);
+            if (w.length != WORDS) {
+                throw new IllegalArgumentException("malformed input: a lambda of " + w.length + " words");
+            }
+            return new LambdaSite(
+                    w[0],
+                    w[1],
+                    w[2],
+                    w[3],
+                    w[4],
+                    w[5],
+                    Integer.parseInt(w[6]),
+                    w[7],
+                    w[8],
+                    w[9],
+                    Long.parseLong(w[10]),
+                    Boolean.parseBoolean(w[11]));
+        }
+
+        String origin() {
+            return String.join(
+                    "\n",
+                    factory,
+                    method,
+                    erased,
+                    instantiated,
+                    markers,
+                    bridges,
+                    Integer.toString(bodyKind),
+                    bodyOwner,
+                    bodyName,
+                    bodyType,
+                    Long.toString(fingerprint),
+                    Boolean.toString(unmistakable));
+        }
+    }
+
+    public static TypeLayout layout(Class<?> type, AppClasses classes) {
+        SerializedLambda lambda = describe(type);
+        Class<?> host = classes.classNamed(lambda.getCapturingClass().replace('/', '.'));
+        if (!classes.isApplication(host)) {
+            throw UnsupportedTypes.of(type);
+        }
+        Class<?> face = classes.classNamed(lambda.getFunctionalInterfaceClass().replace('/', '.'));
+        List<Class<?>> captured =
+                Fields.of(type).stream().<Class<?>>map(Field::getType).toList();
+        String method = lambda.getFunctionalInterfaceMethodName();
+        String erased = lambda.getFunctionalInterfaceMethodSignature();
+        String markers = Arrays.stream(type.getInterfaces())
+                .filter(marker -> marker != face && marker != Serializable.class)
+                .map(Class::getName)
+                .collect(Collectors.joining(" "));
+        String bridges = Arrays.stream(type.getDeclaredMethods())
+                .filter(declared -> declared.getName().equals(method))
+                .map(declared -> MethodType.methodType(declared.getReturnType(), declared.getParameterTypes())
+                        .descriptorString())
+                .filter(signature -> !signature.equals(erased))
+                .sorted()
+                .collect(Collectors.joining(" "));
+        String name = lambda.getImplMethodName();
+        Map<String, Long> bodies = bodies(host, name, lambda.getImplMethodSignature());
+        LambdaSite site = new LambdaSite(
+                MethodType.methodType(face, captured).descriptorString(),
+                method,
+                erased,
+                lambda.getInstantiatedMethodType(),
+                markers,
+                bridges,
+                lambda.getImplMethodKind(),
+                lambda.getImplClass().replace('/', '.'),
+                name,
+                lambda.getImplMethodSignature(),
+                bodies.getOrDefault(name, 0L),
+                siblings(bodies, name).size() == 1
+                        && !NumberedClass.hasLookalike(host)
+                        && Set.copyOf(captured).size() == captured.size());
+        return new TypeLayout(TypeLayout.Form.LAMBDA, host.getName(), site.origin(), "", List.of());
+    }
+
+    private static SerializedLambda describe(Class<?> type) {
+        try {
+            MethodHandle replace =
+                    JdkAccess.LOOKUP.findVirtual(type, "writeReplace", MethodType.methodType(Object.class));
+            return (SerializedLambda) replace.invoke(RawMemory.blank(type));
+        } catch (NoSuchMethodException e) {
+            throw UnsupportedTypes.of(type);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** The fingerprints of the host's lambda bodies of that signature; none for a method reference. */
+    private static Map<String, Long> bodies(Class<?> host, String name, String signature) {
+        Map<String, Long> bodies = new TreeMap<>();
+        ClassModel model = name.startsWith(Fingerprints.LAMBDA_PREFIX) ? ClassFiles.maybeOf(host) : null;
+        if (model != null) {
+            for (MethodModel method : model.methods()) {
+                String candidate = method.methodName().stringValue();
+                if (candidate.startsWith(Fingerprints.LAMBDA_PREFIX)
+                        && method.methodType().equalsString(signature)) {
+                    bodies.put(candidate, Fingerprints.of(ClassFiles.code(method), model));
+                }
+            }
+        }
+        return bodies;
+    }
+
+    /** The bodies that were written in the same method as this one. */
+    private static List<String> siblings(Map<String, Long> bodies, String name) {
+        String method = name.substring(0, name.indexOf('$', Fingerprints.LAMBDA_PREFIX.length()) + 1);
+        return bodies.keySet().stream()
+                .filter(other -> other.startsWith(method))
+                .toList();
+    }
+
+    private static String bodyName(Class<?> host, LambdaSite site) {
+        Map<String, Long> bodies = bodies(host, site.bodyName, site.bodyType);
+        if (site.fingerprint == bodies.getOrDefault(site.bodyName, 0L)) {
+            return site.bodyName;
+        }
+        for (var body : bodies.entrySet()) {
+            if (body.getValue() == site.fingerprint) {
+                return body.getKey();
+            }
+        }
+        List<String> siblings = siblings(bodies, site.bodyName);
+        if (site.unmistakable && siblings.size() == 1 && !NumberedClass.hasLookalike(host)) {
+            return siblings.getFirst();
+        }
+        throw changed(host, site, null);
+    }
+
+    public static Class<?> link(TypeLayout saved, AppClasses classes) {
+        LambdaSite site = LambdaSite.parse(saved.origin());
+        Class<?> host = classes.classNamed(saved.name());
+        if (!classes.isApplication(host)) {
+            throw changed(host, site, null);
+        }
+        try {
+            MethodHandles.Lookup lookup = JdkAccess.LOOKUP.in(host);
+            List<Object> arguments = new ArrayList<>(List.of(
+                    signature(site.erased, host),
+                    body(lookup, site, classes),
+                    signature(site.instantiated, host),
+                    LambdaMetafactory.FLAG_SERIALIZABLE
+                            | LambdaMetafactory.FLAG_MARKERS
+                            | LambdaMetafactory.FLAG_BRIDGES));
+            addCounted(arguments, site.markers, classes::classNamed);
+            addCounted(arguments, site.bridges, bridge -> signature(bridge, host));
+            MethodHandle factory = LambdaMetafactory.altMetafactory(
+                            lookup, site.method, signature(site.factory, host), arguments.toArray())
+                    .getTarget();
+            for (Class<?> captured : factory.type().parameterList()) {
+                factory = MethodHandles.collectArguments(factory, 0, MethodHandles.zero(captured));
+            }
+            return factory.invoke().getClass();
+        } catch (ReflectiveOperationException
+                | java.lang.invoke.LambdaConversionException
+                | TypeNotPresentException e) {
+            throw changed(host, site, e);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    private static void addCounted(List<Object> arguments, String words, Function<String, Object> meaning) {
+        List<Object> values = words.isEmpty()
+                ? List.of()
+                : Arrays.stream(words.split(" ")).map(meaning).toList();
+        arguments.add(values.size());
+        arguments.addAll(values);
+    }
+
+    private static MethodType signature(String descriptor, Class<?> host) {
+        return MethodType.fromMethodDescriptorString(descriptor, host.getClassLoader());
+    }
+
+    private static MethodHandle body(MethodHandles.Lookup lookup, LambdaSite site, AppClasses classes)
+            throws ReflectiveOperationException {
+        Class<?> host = lookup.lookupClass();
+        Class<?> owner = classes.classNamed(site.bodyOwner);
+        if (!classes.isApplication(owner)) {
+            owner = referencedOwner(host, owner, site, classes);
+        }
+        String name = bodyName(host, site);
+        MethodType type = signature(site.bodyType, host);
+        return switch (site.bodyKind) {
+            case MethodHandleInfo.REF_invokeStatic -> lookup.findStatic(owner, name, type);
+            case MethodHandleInfo.REF_invokeSpecial -> lookup.findSpecial(owner, name, type, host);
+            case MethodHandleInfo.REF_newInvokeSpecial -> lookup.findConstructor(owner, type);
+            default -> lookup.findVirtual(owner, name, type);
+        };
+    }
+
+    /** Bytes may name a JDK method only if the application's own code has a method reference to it. */
+    private static Class<?> referencedOwner(Class<?> host, Class<?> declaring, LambdaSite site, AppClasses classes) {
+        ClassModel model = ClassFiles.maybeOf(host);
+        if (model != null) {
+            for (PoolEntry entry : model.constantPool()) {
+                if (entry instanceof MethodHandleEntry handle
+                        && handle.reference().name().equalsString(site.bodyName)
+                        && handle.reference().type().equalsString(site.bodyType)) {
+                    Class<?> owner = classes.classNamed(
+                            handle.reference().owner().asInternalName().replace('/', '.'));
+                    if (declaring.isAssignableFrom(owner)) {
+                        return owner;
+                    }
+                }
+            }
+        }
+        throw changed(host, site, null);
+    }
+
+    private static ValueException changed(Class<?> host, LambdaSite site, @Nullable Throwable cause) {
+        return new ValueException(
+                "it holds a lambda (" + site.bodyName + ") that " + host.getName() + " no longer has, or has in a form"
+                        + " that could be another's. Put the lambda back as it was; in state, prefer a named class or"
+                        + " a method reference",
+                cause);
+    }
+}

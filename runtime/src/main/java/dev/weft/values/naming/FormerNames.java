@@ -1,0 +1,66 @@
+package dev.weft.values.naming;
+
+import dev.weft.RenamedFrom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The names that {@link RenamedFrom} gives to classes, and with them to the classes that are declared inside those. */
+public final class FormerNames {
+    /** Each class's renames are in the order of its annotation. */
+    private static final Map<ClassLoader, List<Rename>> BY_LOADER = new WeakHashMap<>();
+
+    private record Rename(String former, String current) {}
+
+    private FormerNames() {}
+
+    /** Told by whoever scans the loader's classes, since a former name cannot be looked up in any other way. */
+    public static synchronized void declare(ClassLoader loader, String current, List<String> former) {
+        List<Rename> renames = BY_LOADER.computeIfAbsent(loader, _ -> new ArrayList<>());
+        former.stream()
+                .map(name -> new Rename(name, current))
+                .filter(rename -> !renames.contains(rename))
+                .forEach(renames::add);
+    }
+
+    /** The name under which a shared class's objects are stored. Its own annotation counts even if no scan has seen it. */
+    public static String first(Class<?> type) {
+        RenamedFrom renamed = type.getAnnotation(RenamedFrom.class);
+        if (renamed != null && type.getClassLoader() != null) {
+            declare(type.getClassLoader(), type.getName(), List.of(renamed.value()));
+        }
+        return first(type.getClassLoader(), type.getName());
+    }
+
+    /** The first name of the class that has this name today. */
+    public static String first(@Nullable ClassLoader loader, String current) {
+        return translate(loader, current, false);
+    }
+
+    /** Today's name of the class, or array class, that was saved under this name. */
+    public static String current(ClassLoader loader, String saved) {
+        if (saved.startsWith("[") && saved.endsWith(";")) {
+            int element = saved.indexOf('L') + 1;
+            return saved.substring(0, element) + current(loader, saved.substring(element, saved.length() - 1)) + ";";
+        }
+        return translate(loader, saved, true);
+    }
+
+    /** The rename of the innermost class wins. */
+    private static synchronized String translate(@Nullable ClassLoader loader, String name, boolean forward) {
+        String result = name;
+        int matched = 0;
+        for (ClassLoader level = loader; level != null; level = level.getParent()) {
+            for (Rename rename : BY_LOADER.getOrDefault(level, List.of())) {
+                String from = forward ? rename.former : rename.current;
+                if (from.length() > matched && (name.equals(from) || name.startsWith(from + "$"))) {
+                    matched = from.length();
+                    result = (forward ? rename.current : rename.former) + name.substring(matched);
+                }
+            }
+        }
+        return result;
+    }
+}

@@ -1,0 +1,238 @@
+package dev.weft.values.object;
+
+import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Primitive;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.TypeLayout.FieldEntry;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.naming.NumberedClass;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.wire.In;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads objects that another version of their class wrote, and writes them again with the fields that today's class
+ * lacks. Fields are matched by name:
+ *
+ * <ul>
+ *   <li>in both: the value must fit today's type without loss;
+ *   <li>only in the class: it gets its initialiser's value;
+ *   <li>only in the bytes: it is carried along, unless the class declares it transient or static, which drops it;
+ *   <li>one only in the class and one only in the bytes, of one type: refused, since it looks like a rename.
+ * </ul>
+ */
+public final class EvolvedCodec extends TypeCodec {
+    private final ObjectCodec today;
+    private final List<FieldEntry> saved;
+    private final List<FieldEntry> savedReferences;
+    private final Set<String> carried = new HashSet<>();
+    private final List<FieldSlot> retyped = new ArrayList<>();
+    private final List<Consumer<GraphNode>> initialisers = new ArrayList<>();
+
+    /** For a saved field, the added field that may be the same one under a new name. */
+    private final Map<String, String> lookalikes = new HashMap<>();
+
+    private EvolvedCodec(TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written) {
+        super(today.layout().withFields(written.values()), SETTLES | (today.is(HOOKED) ? HOOKED : 0));
+        this.today = today;
+        this.saved = savedLayout.fields();
+        this.savedReferences = referencesIn(saved);
+        Map<String, FieldEntry> added = byName(today.layout());
+        for (FieldEntry field : saved) {
+            FieldEntry now = added.remove(field.name());
+            if (now == null && written.containsKey(field.name())) {
+                carried.add(field.name());
+            } else if (now != null && !now.hasTypeOf(field)) {
+                retyped.add(Objects.requireNonNull(today.slots().get(field.name())));
+            }
+        }
+        for (FieldEntry field : saved) {
+            for (FieldEntry other : added.values()) {
+                if (carried.contains(field.name()) && !field.carried() && other.hasTypeOf(field)) {
+                    lookalikes.put(field.name(), other.name());
+                }
+            }
+        }
+        ConstructorAnalysis constructors = new ConstructorAnalysis(today.type());
+        // In the order of the source, since one initialiser may use another's field.
+        for (Field field : Fields.of(today.type())) {
+            for (String name : added.keySet()) {
+                FieldSlot slot = Objects.requireNonNull(today.slots().get(name));
+                if (slot.field().equals(field)) {
+                    Optional.ofNullable(Initialisers.maybeOfAdded(
+                                    constructors, field, layout().form() == TypeLayout.Form.BODY))
+                            .ifPresent(initialisers::add);
+                }
+            }
+        }
+    }
+
+    /** The codec that reads this layout into today's class. */
+    public static TypeCodec reading(TypeLayout saved, ObjectCodec today) {
+        TypeLayout now = today.layout();
+        if (!saved.base().equals(now.base())) {
+            throw new ValueException(
+                    now.name() + " has another JDK superclass than when it was written. Put the old one back");
+        }
+        boolean sameFields = saved.fields().equals(now.fields());
+        String origin = NumberedClass.description(saved.origin());
+        if (today.type().isAnonymousClass()
+                && !(sameFields && origin.equals(NumberedClass.description(now.origin())))) {
+            throw new ValueException(
+                    "it holds the anonymous class " + saved.name() + " (a " + origin + "), and that name"
+                            + " now belongs to a class that differs. Put the anonymous classes back as they were, and use"
+                            + " named classes in state");
+        }
+        if (sameFields) {
+            return today;
+        }
+        SortedMap<String, FieldEntry> written = byName(now);
+        Set<String> dropped = declaredNames(today.type());
+        for (FieldEntry field : saved.fields()) {
+            if (!dropped.contains(field.name())) {
+                written.putIfAbsent(
+                        field.name(), new FieldEntry(field.name(), field.primitive(), field.typeHash(), true));
+            }
+        }
+        return new EvolvedCodec(saved, today, written);
+    }
+
+    private static Set<String> declaredNames(Class<?> type) {
+        Set<String> names = new HashSet<>();
+        for (Class<?> level = type; level != null; level = level.getSuperclass()) {
+            for (Field field : level.getDeclaredFields()) {
+                if ((field.getModifiers() & (Modifier.TRANSIENT | Modifier.STATIC)) != 0) {
+                    names.add(field.getName());
+                }
+            }
+        }
+        return names;
+    }
+
+    private static SortedMap<String, FieldEntry> byName(TypeLayout layout) {
+        SortedMap<String, FieldEntry> entries = new TreeMap<>();
+        layout.fields().forEach(field -> entries.put(field.name(), field));
+        return entries;
+    }
+
+    private static List<FieldEntry> referencesIn(List<FieldEntry> fields) {
+        return fields.stream()
+                .filter(field -> field.primitive() == Primitive.NONE)
+                .toList();
+    }
+
+    @Override
+    public Object create(In head, int parts, ReadContext reader) {
+        today.requireParts(parts, savedReferences.size());
+        return today.blank(reader);
+    }
+
+    @Override
+    public void fill(GraphNode node, ReadContext reader) {
+        Map<String, @Nullable Object> extra = new HashMap<>();
+        int part = 0;
+        for (FieldEntry field : saved) {
+            Primitive primitive = field.primitive();
+            boolean isReference = primitive == Primitive.NONE;
+            Object value = isReference ? node.parts()[part++] : primitive.box(primitive.read(node.head()));
+            FieldSlot slot = today.slots().get(field.name());
+            if (slot != null) {
+                slot.set(node.value(), retyped.contains(slot) ? Conversions.convert(value, slot.field()) : value);
+            } else if (carried.contains(field.name())) {
+                if (lookalikes.containsKey(field.name())
+                        && value != null
+                        && (isReference || Primitive.bits(value) != 0)) {
+                    throw renamed(field.name());
+                }
+                extra.put(field.name(), value);
+            }
+        }
+        if (!extra.isEmpty()) {
+            reader.hold(extra);
+            today.carried().put(node.value(), this, extra);
+        }
+        today.fillRest(node, part, reader);
+    }
+
+    private ValueException renamed(String old) {
+        return new ValueException(layout().name() + " has lost the field " + old + " and gained " + lookalikes.get(old)
+                + " of the same type, which looks like a rename and would hide the saved value. Use the name " + old
+                + " again; or, if its data is not wanted, declare " + old + " as a transient field");
+    }
+
+    @Override
+    public void settle(GraphNode node) {
+        today.settleBase(node);
+        for (FieldSlot slot : retyped) {
+            Conversions.checkContents(slot.get(node.value()), slot.field());
+        }
+        initialisers.forEach(initialiser -> initialiser.accept(node));
+        today.initialiseTransients(node);
+    }
+
+    @Override
+    public boolean keepsHashes() {
+        return today.keepsHashes();
+    }
+
+    @Override
+    public Object resolve(Object copy) {
+        return today.resolve(copy);
+    }
+
+    @Override
+    public boolean isIntact(GraphNode node, boolean thorough) {
+        return today.isIntact(node, thorough);
+    }
+
+    @Override
+    public boolean ignores(int part) {
+        return part < savedReferences.size()
+                && !today.slots().containsKey(savedReferences.get(part).name());
+    }
+
+    @Override
+    public @Nullable Object[] write(Object value, WriteContext writer) {
+        Map<String, @Nullable Object> extra = today.carried().valuesOf(value);
+        writer.hold(extra);
+        @Nullable Object[] own = today.referencesOf(value);
+        List<@Nullable Object> parts = new ArrayList<>();
+        int next = 0;
+        for (FieldEntry field : layout().fields()) {
+            FieldSlot slot = today.slots().get(field.name());
+            if (field.primitive() == Primitive.NONE) {
+                parts.add(slot == null ? extra.get(field.name()) : own[next++]);
+            } else {
+                long bits = slot == null
+                        ? Primitive.bits(Objects.requireNonNull(extra.get(field.name())))
+                        : slot.bits(value);
+                field.primitive().write(writer.out(), bits);
+            }
+        }
+        return today.base == null ? parts.toArray() : today.base.write(value, parts.toArray(), writer);
+    }
+
+    @Override
+    public String step(GraphNode node, int part) {
+        List<FieldEntry> fields = node.isBeingRead() ? savedReferences : referencesIn(layout().fields());
+        return part < fields.size() ? "." + fields.get(part).name() : "[" + (part - fields.size()) + "]";
+    }
+}

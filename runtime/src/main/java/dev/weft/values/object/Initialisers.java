@@ -1,0 +1,286 @@
+package dev.weft.values.object;
+
+import dev.weft.values.bytecode.ClassFiles;
+import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.JdkAccess;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the initialiser of a field that is transient or was added, and nothing else of the constructor, which has had its
+ * effect once already. javac copies an initialiser into each constructor as {@code this.field = expression}; that
+ * expression is cut out into a method of its own.
+ */
+final class Initialisers {
+    private Initialisers() {}
+
+    /** Lombok's {@code @Builder.Default} moves an initialiser into a static method with this before the field's name. */
+    private static final String LOMBOK_DEFAULT = "$default$";
+
+    /** Null if the field may start as null or zero. Throws if only a constructor could give it its value. */
+    static @Nullable Consumer<GraphNode> maybeOfAdded(ConstructorAnalysis constructors, Field field, boolean isBody) {
+        if (field.getDeclaringClass().isRecord()) {
+            return maybeOfComponent(constructors, field);
+        }
+        MethodHandle expression = maybeLombokDefault(field);
+        if (expression != null) {
+            return assignment(new FieldSlot(field), expression);
+        }
+        List<CodeElement> statement = maybeStatement(constructors, field);
+        // A transient field of a library's entry was not saved at first, and such a state must still open.
+        if (statement == null && Modifier.isTransient(field.getModifiers())) {
+            return null;
+        }
+        if (statement == null
+                && constructors.onlyPassOn(field)
+                && (constructors.assigning(field).isEmpty() || (!isBody && constructors.mayLeaveUnset(field)))) {
+            return null;
+        }
+        if (statement == null || constructors.assignElsewhere(field) || constructors.fill(field)) {
+            throw new ValueException(
+                    "the new field " + Fields.name(field) + " gets its value from a constructor, and none"
+                            + " runs for a saved object. Give it an initialiser that does all the work, or a constructor"
+                            + " without arguments that assigns its default");
+        }
+        if (makesLambda(statement) || (isBody && constructors.callsItself(statement))) {
+            throw cannotRunAlone(field, null);
+        }
+        return assignment(new FieldSlot(field), define(statement, field));
+    }
+
+    /** Null if the field has no initialiser that can run again. */
+    static @Nullable Consumer<GraphNode> maybeOfTransient(
+            ConstructorAnalysis constructors, Field field, boolean isBody) {
+        MethodHandle expression = maybeLombokDefault(field);
+        List<CodeElement> statement = expression == null ? maybeStatement(constructors, field) : null;
+        if (statement != null && !(isBody && constructors.hasEffects(statement))) {
+            try {
+                expression = define(statement, field);
+            } catch (ValueException e) {
+                return null;
+            }
+        }
+        return expression == null ? null : assignment(new FieldSlot(field), expression);
+    }
+
+    /** As in Java's serialisation, the canonical constructor decides what null or zero becomes, if it looks at it. */
+    private static @Nullable Consumer<GraphNode> maybeOfComponent(ConstructorAnalysis constructors, Field field) {
+        Class<?> type = field.getDeclaringClass();
+        List<FieldSlot> components = Stream.of(type.getRecordComponents())
+                .map(component -> FieldSlot.of(type, component.getName()))
+                .toList();
+        int local = 1
+                + components.stream()
+                        .takeWhile(slot -> !slot.field().equals(field))
+                        .mapToInt(slot -> TypeKind.from(slot.field().getType()).slotSize())
+                        .sum();
+        long uses = constructors.assigning(field).stream()
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .filter(element -> (element instanceof LoadInstruction load && load.slot() == local)
+                        || (element instanceof StoreInstruction store && store.slot() == local))
+                .count();
+        if (uses == 1 && constructors.onlyStore(field)) {
+            return null;
+        }
+        FieldSlot added = new FieldSlot(field);
+        MethodType canonical = MethodType.methodType(
+                void.class,
+                components.stream()
+                        .<Class<?>>map(slot -> slot.field().getType())
+                        .toList());
+        return node -> {
+            try {
+                Object made = JdkAccess.LOOKUP
+                        .findConstructor(type, canonical)
+                        .asFixedArity()
+                        .invokeWithArguments(components.stream()
+                                .map(slot -> slot.get(node.value()))
+                                .toArray());
+                added.copy(made, node.value());
+            } catch (Error e) {
+                throw e;
+            } catch (Throwable e) {
+                throw new ValueException(
+                        "the constructor threw " + e + " when the new component " + Fields.name(field)
+                                + " was null or zero. Let it put a default in its place",
+                        e);
+            }
+        };
+    }
+
+    private static Consumer<GraphNode> assignment(FieldSlot slot, MethodHandle expression) {
+        return node -> {
+            try {
+                slot.set(node.value(), expression.invoke(node.self()));
+            } catch (Error e) {
+                throw e;
+            } catch (Throwable e) {
+                throw new ValueException("the initialiser of " + Fields.name(slot.field()) + " threw " + e, e);
+            }
+        };
+    }
+
+    private static @Nullable MethodHandle maybeLombokDefault(Field field) {
+        try {
+            MethodHandle method = JdkAccess.LOOKUP.findStatic(
+                    field.getDeclaringClass(),
+                    LOMBOK_DEFAULT + field.getName(),
+                    MethodType.methodType(field.getType()));
+            return MethodHandles.dropArguments(method, 0, Object.class);
+        } catch (NoSuchMethodException | IllegalAccessException e) {
+            return null;
+        }
+    }
+
+    /** The value that the constructor without arguments assigns, or else that all agree on which assign one of their own. */
+    private static @Nullable List<CodeElement> maybeStatement(ConstructorAnalysis constructors, Field field) {
+        Map<Long, List<CodeElement>> statements = new HashMap<>();
+        for (MethodModel method : constructors.assigning(field)) {
+            List<CodeElement> code = ClassFiles.code(method);
+            int end = code.size() - 1;
+            while (!ClassFiles.assigns(code.get(end), field.getName())) {
+                end--;
+            }
+            List<CodeElement> statement = maybeTail(code.subList(0, end), field);
+            boolean stands = statement != null
+                    && isAlwaysRun(code, end - statement.size(), end)
+                    && statement.stream().noneMatch(element -> constructors.reads(element, field));
+            if (method.methodTypeSymbol().parameterCount() == 0) {
+                return stands ? statement : null;
+            }
+            if (statement != null && stands) {
+                statements.put(Fingerprints.of(statement, method.parent().orElseThrow()), statement);
+            }
+        }
+        return statements.size() == 1 ? statements.values().iterator().next() : null;
+    }
+
+    /** Whether no jump passes over these elements or repeats them, and no return comes before. */
+    private static boolean isAlwaysRun(List<CodeElement> code, int from, int to) {
+        Map<Label, Integer> places = new HashMap<>();
+        for (int at = 0; at < code.size(); at++) {
+            if (code.get(at) instanceof LabelTarget target) {
+                places.put(target.label(), at);
+            }
+        }
+        for (int at = 0; at < code.size(); at++) {
+            Label target = switch (code.get(at)) {
+                case BranchInstruction jump -> jump.target();
+                case TableSwitchInstruction table -> table.defaultTarget();
+                case LookupSwitchInstruction table -> table.defaultTarget();
+                default -> null;
+            };
+            int place = target == null ? at : Objects.requireNonNull(places.get(target));
+            if (at < from ? place > to || code.get(at) instanceof ReturnInstruction : at > to && place < from) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The shortest tail of the code that leaves {@code this} and a value on the stack, if it needs no arguments. */
+    private static @Nullable List<CodeElement> maybeTail(List<CodeElement> code, Field field) {
+        for (int start = code.size() - 1; start >= 0; start--) {
+            CodeElement first = code.get(start);
+            if (first instanceof LoadInstruction load) {
+                if (load.slot() != 0) {
+                    return null;
+                }
+                List<CodeElement> tail = code.subList(start, code.size());
+                if (maybeCompile(tail, field) != null) {
+                    return tail;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static byte @Nullable [] maybeCompile(List<CodeElement> statement, Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        TypeKind result = TypeKind.from(field.getType()).asLoadable();
+        MethodTypeDesc signature = signature(field).describeConstable().orElseThrow();
+        var resolver = ClassHierarchyResolver.ofClassLoading(owner.getClassLoader());
+        try {
+            return ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver))
+                    .build(
+                            ClassDesc.of(owner.getName() + "$Initialiser"),
+                            type -> type.withMethodBody("value", signature, ClassFile.ACC_STATIC, code -> {
+                                statement.forEach(code::with);
+                                code.storeLocal(result, 1)
+                                        .pop()
+                                        .loadLocal(result, 1)
+                                        .return_(result);
+                            }));
+        } catch (IllegalArgumentException e) {
+            // It starts in the middle of the expression: the stack underflows, or a label is missing.
+            return null;
+        }
+    }
+
+    private static MethodType signature(Field field) {
+        return MethodType.methodType(field.getType(), field.getDeclaringClass());
+    }
+
+    private static MethodHandle define(List<CodeElement> statement, Field field) {
+        try {
+            MethodHandles.Lookup defined = JdkAccess.LOOKUP
+                    .in(field.getDeclaringClass())
+                    .defineHiddenClass(
+                            Objects.requireNonNull(maybeCompile(statement, field)),
+                            true,
+                            MethodHandles.Lookup.ClassOption.NESTMATE);
+            return defined.findStatic(defined.lookupClass(), "value", signature(field));
+        } catch (ReflectiveOperationException | VerifyError e) {
+            throw cannotRunAlone(field, e);
+        }
+    }
+
+    /** A lambda that is made outside its class could not be saved. */
+    private static boolean makesLambda(List<CodeElement> statement) {
+        return statement.stream()
+                .anyMatch(element -> element instanceof InvokeDynamicInstruction site
+                        && site.bootstrapMethod()
+                                .owner()
+                                .displayName()
+                                .equals(LambdaMetafactory.class.getSimpleName()));
+    }
+
+    private static ValueException cannotRunAlone(Field field, @Nullable Throwable cause) {
+        return new ValueException(
+                "the new field " + Fields.name(field) + " has an initialiser that cannot run apart from the"
+                        + " constructor, such as one with a lambda or a call on this. Move it into a static method",
+                cause);
+    }
+}

@@ -1,0 +1,409 @@
+package dev.weft.values.object;
+
+import dev.weft.values.bytecode.HashUse;
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.identity.Constants;
+import dev.weft.values.jdk.JdkConstants;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.wire.In;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Objects that are written field by field: primitives in the head, references as parts, both in order of name. */
+public final class ObjectCodec extends TypeCodec {
+    private final Class<?> type;
+    final @Nullable JdkSuperclass base;
+
+    private final SortedMap<String, FieldSlot> slots;
+
+    private final FieldSlot[] references;
+    private final boolean mayBeSentinel;
+
+    private final boolean mayBeFixed;
+
+    private final boolean dropsFields;
+
+    private final TransientFields transients;
+    private final HashUse hashUse;
+
+    private boolean isUntried;
+
+    private final boolean isWoven;
+
+    private final boolean keepsHashes;
+    private final Constants constants;
+    private final @Nullable FieldSlot hashCache;
+    private final FieldSlot[] primitives;
+    private final boolean isBody;
+    private final @Nullable SpecialCase specialCase;
+    private final @Nullable Object jdkConstant;
+
+    /** Null until an object of this class is read with a field that the class does not have. */
+    private volatile @Nullable CarriedFields carried;
+
+    private ObjectCodec(
+            Class<?> type,
+            TypeLayout layout,
+            SortedMap<String, FieldSlot> slots,
+            @Nullable JdkSuperclass base,
+            TransientFields transients) {
+        super(layout, traits(type, slots.values(), base, transients, layout.form()));
+        this.transients = transients;
+        this.type = type;
+        this.base = base;
+        this.slots = slots;
+        references = slots.values().stream().filter(FieldSlot::isReference).toArray(FieldSlot[]::new);
+        primitives = slots.values().stream().filter(slot -> !slot.isReference()).toArray(FieldSlot[]::new);
+        isBody = layout.form() == TypeLayout.Form.BODY;
+        mayBeSentinel = base == null && mayBeSentinel(type, slots.values());
+        mayBeFixed = base == null && mayBeFixed(type, slots.values());
+        dropsFields = transients.any();
+        isUntried = transients.needHooks();
+        isWoven = base == null
+                && slots.values().stream()
+                        .map(slot -> slot.field())
+                        .allMatch(field -> Modifier.isFinal(field.getModifiers())
+                                || !(Classes.isJdk(field.getDeclaringClass())
+                                        || Modifier.isTransient(field.getModifiers())));
+        hashUse = HashUse.of(type);
+        keepsHashes = hashUse.keepsHashes();
+        constants = Constants.of(type);
+        hashCache = hashUse.cache() == null ? null : slots.get(hashUse.cache());
+        specialCase = SpecialCase.maybeOf(type, references);
+        jdkConstant = Classes.isJdk(type) ? JdkConstants.maybeOf(type) : null;
+    }
+
+    /** {@code naming} is the layout without its fields. */
+    public static ObjectCodec of(Class<?> type, TypeLayout naming) {
+        return of(type, naming, null);
+    }
+
+    /** For a class that extends a JDK class whose contents need that codec. */
+    public static ObjectCodec ofSubclass(Class<?> type, TypeLayout naming, Class<?> jdkClass, TypeCodec jdkCodec) {
+        return of(type, naming, new JdkSuperclass(jdkClass, jdkCodec));
+    }
+
+    private static ObjectCodec of(Class<?> type, TypeLayout naming, @Nullable JdkSuperclass base) {
+        if (Modifier.isAbstract(type.getModifiers())) {
+            throw new ValueException(type.getName() + " is abstract");
+        }
+        boolean transientToo = naming.form() == TypeLayout.Form.OBJECT && TransientFields.areSaved(type);
+        List<Field> fields = new ArrayList<>();
+        List<Field> dropped = new ArrayList<>();
+        Map<String, Integer> uses = new HashMap<>();
+        for (Field field : Fields.of(type)) {
+            boolean inJdk = Classes.isJdk(field.getDeclaringClass());
+            if (Modifier.isTransient(field.getModifiers()) ? transientToo && !inJdk : base == null || !inJdk) {
+                fields.add(field);
+                uses.put(field.getName(), uses.getOrDefault(field.getName(), 0) + 1);
+            } else if (!inJdk && !field.isSynthetic()) {
+                dropped.add(field);
+            }
+        }
+        SortedMap<String, FieldSlot> slots = new TreeMap<>();
+        for (Field field : fields) {
+            boolean hidden = uses.getOrDefault(field.getName(), 0) > 1;
+            slots.put(hidden ? Fields.name(field) : field.getName(), new FieldSlot(field));
+        }
+        List<TypeLayout.FieldEntry> entries = new ArrayList<>();
+        for (var named : slots.entrySet()) {
+            FieldSlot slot = named.getValue();
+            int typeHash = slot.isReference()
+                    ? slot.field().getGenericType().getTypeName().hashCode()
+                    : 0;
+            entries.add(new TypeLayout.FieldEntry(named.getKey(), slot.primitive(), typeHash, false));
+        }
+        String baseName = base == null ? "" : base.codec.layout().name();
+        return new ObjectCodec(
+                type,
+                new TypeLayout(naming.form(), naming.name(), naming.origin(), baseName, entries),
+                slots,
+                base,
+                new TransientFields(type, dropped, naming.form() == TypeLayout.Form.BODY));
+    }
+
+    private static int traits(
+            Class<?> type,
+            Collection<FieldSlot> slots,
+            @Nullable JdkSuperclass base,
+            TransientFields transients,
+            TypeLayout.Form form) {
+        // An object without fields is there for its identity, like a lock.
+        boolean immutable = base == null && (type.isRecord() || type.isHidden() || !slots.isEmpty());
+        for (FieldSlot slot : slots) {
+            int modifiers = slot.field().getModifiers();
+            immutable &= Modifier.isFinal(modifiers);
+        }
+        boolean isBody = form == TypeLayout.Form.BODY;
+        // Filling an object again would leave in its transient fields what was undone.
+        boolean refillable = base == null && (isBody || !transients.any());
+        boolean hooked = form == TypeLayout.Form.OBJECT
+                && (transients.needHooks() || SerialHooks.of(type).resolves());
+        return (immutable ? IMMUTABLE : 0)
+                | (refillable ? REFILLABLE : 0)
+                | (hooked ? HOOKED : 0)
+                | (transients.needWork() || (base != null && base.codec.is(SETTLES)) ? SETTLES : 0);
+    }
+
+    /** Whether objects of this class cannot change, and have nothing but their identity to be told apart by. */
+    private static boolean mayBeSentinel(Class<?> type, Collection<FieldSlot> slots) {
+        return (type == Object.class || !Classes.isJdk(type))
+                && slots.stream().allMatch(slot -> Modifier.isFinal(slot.field().getModifiers()))
+                && (slots.isEmpty() || !Classes.overrides(type, "equals", Object.class));
+    }
+
+    /** Whether it is a library's collection, or an application's class whose fields are final, or else private and plain. */
+    private static boolean mayBeFixed(Class<?> type, Collection<FieldSlot> slots) {
+        if (Classes.isAny(type, Map.class, Collection.class) && SerialHooks.writesItself(type)) {
+            return true;
+        }
+        return !Classes.isJdk(type)
+                && (type.isRecord() || !slots.isEmpty())
+                && slots.stream()
+                        .allMatch(slot -> Modifier.isFinal(slot.field().getModifiers())
+                                || (slot.field().getModifiers() == Modifier.PRIVATE
+                                        && (!slot.isReference()
+                                                || slot.field().getType() == String.class
+                                                || slot.field().getType().isEnum())));
+    }
+
+    public Class<?> type() {
+        return type;
+    }
+
+    /** The saved fields by their names in the layout. */
+    public SortedMap<String, FieldSlot> slots() {
+        return slots;
+    }
+
+    /** The saved reference fields, in the order of its parts. */
+    public FieldSlot[] references() {
+        return references;
+    }
+
+    /** The saved primitive fields, in the order of its head. */
+    public FieldSlot[] primitives() {
+        return primitives;
+    }
+
+    /** Whether its objects cannot change, and have nothing but their identity to be told apart by. */
+    public boolean mayBeSentinel() {
+        return mayBeSentinel;
+    }
+
+    /** Whether an object of it may never change, and so could be a constant that keeps its identity. */
+    public boolean mayBeFixed() {
+        return mayBeFixed;
+    }
+
+    /** Whether the application has declared fields in it that are not written. */
+    public boolean dropsFields() {
+        return dropsFields;
+    }
+
+    /** Whether each store into its saved fields is one that the write barrier reports. */
+    public boolean isWoven() {
+        return isWoven;
+    }
+
+    /** Whether its serialisation hooks are needed, and no copy has yet shown that they work. */
+    public boolean isUntried() {
+        return isUntried;
+    }
+
+    /** Threads may race here: the worst is another trial. */
+    public void markTried() {
+        isUntried = false;
+    }
+
+    /** Whether its class extends a JDK class that has a codec of its own. */
+    public boolean hasJdkSuperclass() {
+        return base != null;
+    }
+
+    /** Whether its {@code hashCode} is Object's. */
+    public boolean hashesByIdentity() {
+        return hashUse.byIdentity();
+    }
+
+    /** Whether {@link #requireRepeatableTransients} refuses some objects. */
+    public boolean mayLoseTransients() {
+        return transients.mayBeLost();
+    }
+
+    /** Refuses an object that has something in a transient field which its copy would need, and lack. */
+    public void requireRepeatableTransients(Object value) {
+        transients.requireRepeatable(value);
+    }
+
+    /** A codec for the same class, whose layout has this origin. */
+    public ObjectCodec withOrigin(String origin) {
+        return of(type, new TypeLayout(TypeLayout.Form.OBJECT, layout().name(), origin, "", List.of()), null);
+    }
+
+    @Override
+    public TypeCodec forValue(Object value) {
+        CarriedFields some = carried;
+        return some == null ? this : some.codecOf(value, this);
+    }
+
+    /** Whether its objects are all in their saved fields, and reading one is no more than setting those. */
+    public boolean isOnlyFields() {
+        return base == null
+                && specialCase == null
+                && hashCache == null
+                && !dropsFields
+                && !is(HOOKED)
+                && layout().origin().isEmpty()
+                && !Classes.isJdk(type);
+    }
+
+    /** Whether some of its objects carry the values of fields that the class no longer has. */
+    public boolean carriesFields() {
+        return carried != null;
+    }
+
+    /** Whether its objects need no look at what they are or hold. */
+    public boolean isOrdinary() {
+        return !mayBeSentinel && !dropsFields && (!mayBeFixed || constants.isEmpty());
+    }
+
+    @Override
+    public boolean keepsHashes() {
+        return keepsHashes;
+    }
+
+    synchronized CarriedFields carried() {
+        CarriedFields some = carried;
+        if (some == null) {
+            some = new CarriedFields();
+            carried = some;
+        }
+        return some;
+    }
+
+    @Override
+    public @Nullable Object[] write(Object value, WriteContext writer) {
+        for (FieldSlot slot : primitives) {
+            // A copy works out its own hash, which may depend on the process. Nor is working it out a change.
+            slot.primitive().write(writer.out(), slot == hashCache ? 0 : slot.bits(value));
+        }
+        @Nullable Object[] parts = referencesOf(value);
+        return base == null ? parts : base.write(value, parts, writer);
+    }
+
+    /** The values to write for {@link #references}. */
+    @Nullable
+    Object[] referencesOf(Object value) {
+        @Nullable Object[] parts = references.length == 0 ? NO_PARTS : new Object[references.length];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = references[i].get(value);
+        }
+        if (specialCase != null) {
+            specialCase.beforeWrite(value, parts);
+        }
+        return parts;
+    }
+
+    @Override
+    public Object create(In head, int parts, ReadContext reader) {
+        requireParts(parts, references.length);
+        return blank(reader);
+    }
+
+    void requireParts(int found, int fields) {
+        if (base == null ? found != fields : found < fields) {
+            throw new IllegalArgumentException("malformed input: a " + layout().name() + " of " + found + " parts");
+        }
+    }
+
+    Object blank(ReadContext reader) {
+        return isBody ? reader.body(type) : RawMemory.blank(type);
+    }
+
+    /** A body that belongs to no shared object. */
+    public Object scratch() {
+        return RawMemory.blank(type);
+    }
+
+    @Override
+    public void fill(GraphNode node, ReadContext reader) {
+        for (FieldSlot slot : primitives) {
+            slot.setBits(node.value(), slot.primitive().read(node.head()));
+        }
+        for (int i = 0; i < references.length; i++) {
+            references[i].set(node.value(), node.parts()[i]);
+        }
+        fillRest(node, references.length, reader);
+        if (jdkConstant != null && (slots.isEmpty() || jdkConstant.equals(node.value()))) {
+            reader.replace(node, jdkConstant);
+        }
+    }
+
+    /** What follows the object's own fields. */
+    void fillRest(GraphNode node, int ownParts, ReadContext reader) {
+        if (base != null) {
+            base.fill(node, ownParts, reader);
+        }
+        if (specialCase != null) {
+            specialCase.afterFill(node.value());
+        }
+    }
+
+    @Override
+    public void settle(GraphNode node) {
+        settleBase(node);
+        initialiseTransients(node);
+    }
+
+    void settleBase(GraphNode node) {
+        if (base != null && base.codec.is(SETTLES)) {
+            base.settle(node);
+        }
+    }
+
+    void initialiseTransients(GraphNode node) {
+        if (node.needsInitialisers()) {
+            transients.rebuild(node);
+            node.setNeedsInitialisers(false);
+        }
+    }
+
+    @Override
+    public Object resolve(Object copy) {
+        return dropsFields
+                ? SerialHooks.of(type).rebuilt(copy)
+                : SerialHooks.of(type).canonical(copy);
+    }
+
+    @Override
+    public boolean isIntact(GraphNode node, boolean thorough) {
+        return base == null || base.isIntact(node, thorough);
+    }
+
+    @Override
+    public String step(GraphNode node, int part) {
+        if (part >= references.length) {
+            return "[" + (part - references.length) + "]";
+        }
+        // The fields of the JDK's wrappers mean nothing to a user.
+        boolean wrapper = Classes.isJdk(type) && !Throwable.class.isAssignableFrom(type);
+        return wrapper ? "" : "." + references[part].field().getName();
+    }
+}

@@ -1,0 +1,213 @@
+package dev.weft.values.object;
+
+import dev.weft.values.bytecode.ClassFiles;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.JdkAccess;
+import java.io.IOException;
+import java.io.NotActiveException;
+import java.io.ObjectInputStream;
+import java.io.ObjectInputValidation;
+import java.io.Serializable;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A class's hooks for Java's serialisation. A copy is made field by field, so hooks are needed for only two things:
+ * {@code readObject} or {@code readResolve} rebuilds the transient fields that were left out, and {@code readResolve}
+ * gives the one instance of a singleton or an interned value.
+ */
+public final class SerialHooks {
+    private static final ClassValue<SerialHooks> HOOKS = new ClassValue<>() {
+        @Override
+        protected SerialHooks computeValue(Class<?> type) {
+            return new SerialHooks(type);
+        }
+    };
+
+    private final Class<?> type;
+
+    /** Those of superclasses first. */
+    private final List<MethodHandle> readObject = new ArrayList<>();
+
+    private final @Nullable MethodHandle readResolve;
+
+    /** Only for a class that goes by identity, whose stand-in may resolve to its one instance. */
+    private final @Nullable MethodHandle writeReplace;
+
+    private SerialHooks(Class<?> type) {
+        this.type = type;
+        for (Class<?> level = type; !Classes.isJdk(level); level = level.getSuperclass()) {
+            MethodHandle hook = maybeDeclared(level, "readObject", ObjectInputStream.class);
+            if (hook != null) {
+                readObject.addFirst(hook);
+            }
+        }
+        readResolve = maybeInherited(type, "readResolve");
+        writeReplace =
+                type.isHidden() || !ClassFiles.equalsOnlyItself(type) ? null : maybeInherited(type, "writeReplace");
+    }
+
+    static SerialHooks of(Class<?> type) {
+        return HOOKS.get(type);
+    }
+
+    /**
+     * Whether the class has code of its own that writes it. In such a class {@code transient} marks the data that this
+     * code writes, not data to leave out, so skipping those fields would empty the object.
+     */
+    static boolean writesItself(Class<?> type) {
+        if (!Serializable.class.isAssignableFrom(type) || Throwable.class.isAssignableFrom(type)) {
+            return false;
+        }
+        for (Class<?> level = type; !Classes.isJdk(level); level = level.getSuperclass()) {
+            for (Method method : level.getDeclaredMethods()) {
+                if (List.of("writeObject", "writeReplace", "writeExternal").contains(method.getName())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static @Nullable MethodHandle maybeInherited(Class<?> type, String name) {
+        MethodHandle hook = null;
+        for (Class<?> level = type; hook == null && !Classes.isJdk(level); level = level.getSuperclass()) {
+            hook = maybeDeclared(level, name);
+        }
+        return hook;
+    }
+
+    private static @Nullable MethodHandle maybeDeclared(Class<?> level, String name, Class<?>... parameters) {
+        for (Method method : level.getDeclaredMethods()) {
+            if (method.getName().equals(name)
+                    && Arrays.equals(method.getParameterTypes(), parameters)
+                    && (method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0) {
+                try {
+                    return JdkAccess.LOOKUP.unreflectSpecial(method, level);
+                } catch (IllegalAccessException e) {
+                    throw JdkAccess.unchecked(e);
+                }
+            }
+        }
+        return null;
+    }
+
+    boolean reads() {
+        return !readObject.isEmpty();
+    }
+
+    boolean resolves() {
+        return readResolve != null || writeReplace != null;
+    }
+
+    boolean mayRebuild() {
+        return reads() || readResolve != null;
+    }
+
+    /** Runs {@code readObject} on an object that has its saved fields already. */
+    void read(Object value) {
+        try {
+            Filled stream = new Filled();
+            for (MethodHandle hook : readObject) {
+                hook.invoke(value, stream);
+            }
+            for (ObjectInputValidation validation : stream.validations) {
+                validation.validateObject();
+            }
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw failed("readObject", e);
+        }
+    }
+
+    /** What stands for a copy that lacks its transient fields. */
+    Object rebuilt(Object copy) {
+        try {
+            Object resolved = readResolve == null ? null : readResolve.invoke(copy);
+            return resolved != null ? resolved : readResolve == null ? canonical(copy) : copy;
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw failed("readResolve", e);
+        }
+    }
+
+    /**
+     * The process's one instance of a complete copy, or else the copy. A hook that makes a new object each time, gives
+     * another class or throws has nothing to add to such a copy.
+     */
+    Object canonical(Object copy) {
+        try {
+            Object resolved = resolveOnce(copy);
+            return resolved != null && resolved != copy && resolved.getClass() == type && resolved == resolveOnce(copy)
+                    ? resolved
+                    : copy;
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            return copy;
+        }
+    }
+
+    /** Whether it is an empty collection that Java's serialisation gives back as itself, as Guava's immutable ones. */
+    public static boolean isEmptySingleton(Object value) {
+        MethodHandle replace = maybeInherited(value.getClass(), "writeReplace");
+        try {
+            return replace != null
+                    && (value instanceof Map<?, ?> map
+                            ? map.isEmpty()
+                            : value instanceof Collection<?> all && all.isEmpty())
+                    && resolveOnce(value, replace) == value;
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            return false;
+        }
+    }
+
+    private @Nullable Object resolveOnce(Object copy) throws Throwable {
+        return resolveOnce(copy, writeReplace);
+    }
+
+    private static @Nullable Object resolveOnce(Object copy, @Nullable MethodHandle replace) throws Throwable {
+        Object standIn = replace == null ? copy : replace.invoke(copy);
+        MethodHandle hook = standIn == null ? null : of(standIn.getClass()).readResolve;
+        return hook == null ? standIn : hook.invoke(standIn);
+    }
+
+    private ValueException failed(String hook, Throwable cause) {
+        return new ValueException(
+                type.getName() + "." + hook + ", which has to rebuild its transient fields, threw " + cause
+                        + ". Let it read nothing but defaultReadObject, or give those fields initialisers and remove it",
+                cause);
+    }
+
+    /** A stream whose object has been filled, and that has nothing more in it. */
+    private static final class Filled extends ObjectInputStream {
+        final List<ObjectInputValidation> validations = new ArrayList<>();
+
+        Filled() throws IOException {}
+
+        @Override
+        public void defaultReadObject() {}
+
+        @Override
+        public void registerValidation(ObjectInputValidation validation, int priority) {
+            validations.add(validation);
+        }
+
+        @Override
+        protected Object readObjectOverride() throws IOException {
+            throw new NotActiveException("only the fields were written");
+        }
+    }
+}

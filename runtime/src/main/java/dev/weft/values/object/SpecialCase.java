@@ -1,0 +1,52 @@
+package dev.weft.values.object;
+
+import dev.weft.values.reflect.FieldSlot;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a few classes need besides a copy of their fields: throwables, sets made from maps, and whatever stores hash codes. */
+interface SpecialCase {
+    /** May replace the values of the reference fields, or refuse the object. */
+    default void beforeWrite(Object value, @Nullable Object[] parts) {}
+
+    default void afterFill(Object value) {}
+
+    static @Nullable SpecialCase maybeOf(Class<?> type, FieldSlot[] references) {
+        if (Throwable.class.isAssignableFrom(type)) {
+            return new Thrown(indexOf(references, "stackTrace"), indexOf(references, "detailMessage"));
+        }
+        if (type.getName().startsWith("java.util.Collections$")
+                && type.getName().endsWith("SetFromMap")) {
+            return new SetFromMap(FieldSlot.of(type, "m"), FieldSlot.of(type, "s"));
+        }
+        return StoredHashCheck.maybeOf(type, references);
+    }
+
+    private static int indexOf(FieldSlot[] references, String name) {
+        int index = 0;
+        while (references[index].field().getDeclaringClass() != Throwable.class
+                || !references[index].field().getName().equals(name)) {
+            index++;
+        }
+        return index;
+    }
+
+    /** The JVM works out a stack trace, and a NullPointerException's message, only when they are asked for. */
+    record Thrown(int stackTrace, int message) implements SpecialCase {
+        @Override
+        public void beforeWrite(Object value, @Nullable Object[] parts) {
+            parts[stackTrace] = ((Throwable) value).getStackTrace();
+            if (value.getClass() == NullPointerException.class) {
+                parts[message] = ((Throwable) value).getMessage();
+            }
+        }
+    }
+
+    /** It keeps its map's key set in a transient field. */
+    record SetFromMap(FieldSlot map, FieldSlot keys) implements SpecialCase {
+        @Override
+        public void afterFill(Object value) {
+            keys.set(value, ((Map<?, ?>) map.require(value)).keySet());
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.weft.values.object;
+
+import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that a class leaves out of its copies, and how a copy gets them back: by their initialisers, and then by
+ * {@code readObject}. Where a constructor does something to such a field that neither repeats, the original is refused,
+ * since its copy would fail or answer wrongly only later.
+ */
+final class TransientFields {
+    private final List<Consumer<GraphNode>> initialisers = new ArrayList<>();
+    private final List<Lost> lost = new ArrayList<>();
+    private final SerialHooks hooks;
+    private final boolean any;
+
+    private record Lost(FieldSlot slot, boolean byFilling) {}
+
+    TransientFields(Class<?> type, List<Field> fields, boolean isBody) {
+        hooks = SerialHooks.of(type);
+        any = !fields.isEmpty();
+        if (!any) {
+            return;
+        }
+        ConstructorAnalysis constructors = new ConstructorAnalysis(type);
+        // An exception keeps what cannot travel in transient fields, and refusing it would hide the failure.
+        boolean trusted = hooks.reads() || (hooks.mayRebuild() && !isBody) || Throwable.class.isAssignableFrom(type);
+        boolean needsArguments = isBody || Classes.isAny(type, Map.class, Collection.class);
+        for (Field field : fields) {
+            Consumer<GraphNode> initialiser = Initialisers.maybeOfTransient(constructors, field, isBody);
+            if (initialiser != null) {
+                initialisers.add(initialiser);
+            }
+            if (trusted) {
+                continue;
+            }
+            if (constructors.fill(field) && (initialiser != null || !constructors.isLazy(field))) {
+                lost.add(new Lost(new FieldSlot(field), true));
+            } else if ((initialiser == null && isOnlySetAtBirth(constructors, field, needsArguments))
+                    || (constructors.setUp(field) && !constructors.isLazy(field))) {
+                lost.add(new Lost(new FieldSlot(field), false));
+            }
+        }
+    }
+
+    /** Whether {@code transient} marks data here. A library's collection passes the habit on to its entries and inner views. */
+    static boolean areSaved(Class<?> type) {
+        boolean inner = type.isMemberClass() && !Modifier.isStatic(type.getModifiers());
+        return SerialHooks.writesItself(type)
+                || Map.Entry.class.isAssignableFrom(type)
+                || (inner && Classes.isAny(type, Map.class, Collection.class));
+    }
+
+    /** A count of changes is meant to stay behind. So is an argument that is only stored, unless a collection wraps it. */
+    private static boolean isOnlySetAtBirth(ConstructorAnalysis constructors, Field field, boolean needsArguments) {
+        boolean direct =
+                !constructors.assigning(field).isEmpty() && (needsArguments || !constructors.onlyPassOn(field));
+        return field.getType().isPrimitive()
+                ? direct && !constructors.mayLeaveUnset(field)
+                : (direct || constructors.assignElsewhere(field)) && !constructors.isLazy(field);
+    }
+
+    boolean any() {
+        return any;
+    }
+
+    boolean mayBeLost() {
+        return !lost.isEmpty();
+    }
+
+    boolean needWork() {
+        return !initialisers.isEmpty() || (any && hooks.reads());
+    }
+
+    /** Whether code that was written for Java's serialisation runs on a copy. */
+    boolean needHooks() {
+        return any && hooks.mayRebuild();
+    }
+
+    void rebuild(GraphNode node) {
+        initialisers.forEach(initialiser -> initialiser.accept(node));
+        if (any && hooks.reads()) {
+            hooks.read(node.self());
+        }
+    }
+
+    /** Refuses an object that has something in them which its copy would need, and lack. */
+    void requireRepeatable(Object value) {
+        for (int i = 0; i < lost.size(); i++) {
+            FieldSlot slot = lost.get(i).slot;
+            boolean byFilling = lost.get(i).byFilling;
+            if (slot.isReference() ? holdsSomething(slot.get(value), byFilling) : slot.bits(value) != 0) {
+                throw new ValueException("a constructor " + (byFilling ? "configures, fills or starts" : "sets")
+                        + " the transient field "
+                        + Fields.name(slot.field()) + " in a way that cannot be repeated when the object is loaded or"
+                        + " copied. Do all of that in the field's initialiser, which may call a method that takes no"
+                        + " monitor and assigns no saved field; or set the field when it is found null; or remove"
+                        + " `transient`");
+            }
+        }
+    }
+
+    private static boolean holdsSomething(@Nullable Object value, boolean byFilling) {
+        return switch (value) {
+            case null -> false;
+            case Collection<?> elements when byFilling -> !elements.isEmpty();
+            case Map<?, ?> map when byFilling -> !map.isEmpty();
+            default -> true;
+        };
+    }
+}

@@ -1,0 +1,47 @@
+package dev.weft.values.reflect;
+
+import java.util.Arrays;
+
+/** Questions about classes that reflection can answer. */
+public final class Classes {
+    private Classes() {}
+
+    public static boolean isJdk(Class<?> type) {
+        ClassLoader loader = type.getClassLoader();
+        return loader == null
+                || loader == ClassLoader.getPlatformClassLoader()
+                || (type.getModule().isNamed() && type.getModule().getName().startsWith("jdk."));
+    }
+
+    public static Class<?> jdkClass(String name) {
+        try {
+            return Class.forName(name, false, ClassLoader.getPlatformClassLoader());
+        } catch (ClassNotFoundException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** False if the class cannot be used in this process, as a client's own may not on a node. */
+    public static boolean initialise(Class<?> type) {
+        try {
+            Class.forName(type.getName(), true, type.getClassLoader());
+            return true;
+        } catch (ClassNotFoundException | LinkageError e) {
+            return false;
+        }
+    }
+
+    /** Whether the type is a subtype of any of these. */
+    public static boolean isAny(Class<?> type, Class<?>... supertypes) {
+        return Arrays.stream(supertypes).anyMatch(supertype -> supertype.isAssignableFrom(type));
+    }
+
+    /** Whether the class has another version than Object's of that method. */
+    public static boolean overrides(Class<?> type, String method, Class<?>... parameters) {
+        try {
+            return type.getMethod(method, parameters).getDeclaringClass() != Object.class;
+        } catch (NoSuchMethodException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+}

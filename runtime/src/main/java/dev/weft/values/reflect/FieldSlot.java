@@ -1,0 +1,92 @@
+package dev.weft.values.reflect;
+
+import dev.weft.values.format.Primitive;
+import java.lang.reflect.Field;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes one field. A primitive travels as the bits of a long, so that it need not be boxed. */
+public final class FieldSlot {
+    private final Field field;
+    private final Primitive primitive;
+    private final long offset;
+
+    private final Class<?> declarer;
+    private final Class<?> type;
+    private final int width;
+
+    public FieldSlot(Field field) {
+        this.field = field;
+        this.declarer = field.getDeclaringClass();
+        this.type = field.getType();
+        this.primitive = Primitive.of(type);
+        this.width = primitive.width();
+        this.offset = RawMemory.offset(field);
+    }
+
+    public static FieldSlot of(Class<?> owner, String name) {
+        for (Field field : Fields.of(owner)) {
+            if (field.getName().equals(name)) {
+                return new FieldSlot(field);
+            }
+        }
+        throw new IllegalStateException("this JDK has no field " + owner.getName() + "." + name);
+    }
+
+    public Field field() {
+        return field;
+    }
+
+    public Primitive primitive() {
+        return primitive;
+    }
+
+    public long offset() {
+        return offset;
+    }
+
+    public boolean isReference() {
+        return width == 0;
+    }
+
+    public long bits(Object owner) {
+        return RawMemory.getBits(checked(owner), offset, width);
+    }
+
+    public void setBits(Object owner, long bits) {
+        RawMemory.putBits(checked(owner), offset, width, primitive == Primitive.BOOLEAN ? bits & 1 : bits);
+    }
+
+    private Object checked(Object owner) {
+        return declarer.cast(Objects.requireNonNull(owner));
+    }
+
+    /** The field's value, boxed if it is a primitive. */
+    public @Nullable Object get(Object owner) {
+        return isReference() ? RawMemory.getReference(checked(owner), offset) : primitive.box(bits(owner));
+    }
+
+    /** The value of a field that is never null. */
+    public Object require(Object owner) {
+        return Objects.requireNonNull(get(owner));
+    }
+
+    public void set(Object owner, @Nullable Object value) {
+        if (!isReference()) {
+            setBits(owner, Primitive.bits(Objects.requireNonNull(value)));
+            return;
+        }
+        if (value != null && !type.isInstance(value)) {
+            throw Fields.mismatch(field, value);
+        }
+        RawMemory.putReference(checked(owner), offset, value);
+    }
+
+    public void copy(Object from, Object to) {
+        if (isReference()) {
+            set(to, get(from));
+        } else {
+            setBits(to, bits(from));
+        }
+    }
+}

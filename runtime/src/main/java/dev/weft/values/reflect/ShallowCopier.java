@@ -1,0 +1,34 @@
+package dev.weft.values.reflect;
+
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Copies the fields of one object of a JDK class into another, which so takes over its contents. */
+public final class ShallowCopier {
+    /** Views that a map caches: they would still show the object that they were made for. */
+    private static final Set<String> VIEWS = Set.of("keySet", "values", "entrySet", "navigableKeySet", "descendingMap");
+
+    private final Class<?> type;
+    private final List<FieldSlot> slots = new ArrayList<>();
+
+    public ShallowCopier(Class<?> type) {
+        this.type = type;
+        for (Field field : Fields.of(type)) {
+            if (!VIEWS.contains(field.getName())) {
+                slots.add(new FieldSlot(field));
+            }
+        }
+    }
+
+    public Object blank() {
+        return RawMemory.blank(type);
+    }
+
+    public void copy(Object from, Object to) {
+        for (FieldSlot slot : slots) {
+            slot.copy(from, to);
+        }
+    }
+}

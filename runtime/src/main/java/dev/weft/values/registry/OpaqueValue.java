@@ -1,0 +1,83 @@
+package dev.weft.values.registry;
+
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A value that only removed fields reach. It stays as it was read, and is written back the same. */
+public final class OpaqueValue {
+    private final Verbatim codec;
+    private final byte[] head;
+    private final int number;
+    private @Nullable Object[] parts = TypeCodec.NO_PARTS;
+
+    private OpaqueValue(Verbatim codec, byte[] head, int number) {
+        this.codec = codec;
+        this.head = head;
+        this.number = number;
+    }
+
+    TypeCodec codec() {
+        return codec;
+    }
+
+    /** In a graph that is all opaque, the numbers of the objects that are reached without a removed field. */
+    public static BitSet wanted(@Nullable Object[] roots) {
+        BitSet wanted = new BitSet();
+        List<@Nullable Object> due = new ArrayList<>(Arrays.asList(roots));
+        while (!due.isEmpty()) {
+            if (due.removeLast() instanceof OpaqueValue value
+                    && value.codec.hasIdentity()
+                    && !wanted.get(value.number)) {
+                wanted.set(value.number);
+                TypeCodec today = value.codec.type.maybeCodec();
+                for (int i = 0; today != null && i < value.parts.length; i++) {
+                    if (!today.ignores(i)) {
+                        due.add(value.parts[i]);
+                    }
+                }
+            }
+        }
+        return wanted;
+    }
+
+    /** Reads and writes the values of any type without looking into them. */
+    public static final class Verbatim extends TypeCodec {
+        private final TypeDescriptor type;
+
+        Verbatim(TypeDescriptor type, TypeLayout layout) {
+            super(layout, IMMUTABLE);
+            this.type = type;
+        }
+
+        @Override
+        public @Nullable Object[] write(Object value, WriteContext writer) {
+            OpaqueValue opaque = (OpaqueValue) value;
+            writer.out().raw(opaque.head, 0, opaque.head.length);
+            return opaque.parts;
+        }
+
+        @Override
+        public Object create(In head, int parts, ReadContext reader) {
+            return new OpaqueValue(this, head.raw(head.remaining()), reader.nextNumber());
+        }
+
+        @Override
+        public void fill(GraphNode node, ReadContext reader) {
+            ((OpaqueValue) node.value()).parts = node.parts();
+        }
+
+        @Override
+        public boolean ignores(int part) {
+            return true;
+        }
+    }
+}

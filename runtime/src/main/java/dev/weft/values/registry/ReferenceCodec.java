@@ -1,0 +1,49 @@
+package dev.weft.values.registry;
+
+import dev.weft.LogicalThread;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
+import dev.weft.wire.In;
+import org.jspecify.annotations.Nullable;
+
+/** Shared objects and logical threads, which travel by name. */
+public final class ReferenceCodec extends TypeCodec {
+    static final String SHARED = "@";
+    static final String THREAD = "#";
+
+    private final SharedReferences references;
+    private final boolean isThread;
+
+    ReferenceCodec(String name, SharedReferences references) {
+        super(new TypeLayout(TypeLayout.Form.VALUE, name), IMMUTABLE);
+        this.references = references;
+        this.isThread = name.equals(THREAD);
+    }
+
+    @Override
+    public @Nullable Object[] write(Object value, WriteContext writer) {
+        if (isThread) {
+            ThreadId.parse(((LogicalThread<?>) value).id()).write(writer.out());
+            return NO_PARTS;
+        }
+        Ref ref = references.refOf(value);
+        if (ref == null) {
+            throw new ValueException("this " + value.getClass().getName()
+                    + " is of a shared class, but has no key, as a proxy" + " has none. Use the object from Weft.get");
+        }
+        writer.out().raw(ref.bytes(), 0, ref.bytes().length);
+        return NO_PARTS;
+    }
+
+    @Override
+    public Object create(In head, int parts, ReadContext reader) {
+        return isThread
+                ? references.thread(ThreadId.read(head))
+                : references.handle(new Ref(head.raw(head.remaining())));
+    }
+}

@@ -1,0 +1,23 @@
+package dev.weft.values.registry;
+
+import dev.weft.LogicalThread;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the codecs must know of shared objects and threads, which travel by reference. */
+public interface SharedReferences {
+    /** Null if the value is not a shared object. */
+    @Nullable
+    Ref refOf(Object value);
+
+    Object handle(Ref ref);
+
+    LogicalThread<?> thread(ThreadId id);
+
+    /** An empty IdentityHashMap, of a subclass if handles to one shared object need to be made one key. */
+    default IdentityHashMap<Object, Object> identityMap() {
+        return new IdentityHashMap<>();
+    }
+}

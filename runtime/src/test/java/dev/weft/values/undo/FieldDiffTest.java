@@ -1,0 +1,144 @@
+package dev.weft.values.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.StateDiff;
+import dev.weft.values.Codecs;
+import dev.weft.values.ValueCodec;
+import dev.weft.values.identity.Constants;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.Test;
+
+class FieldDiffTest {
+    private final Codecs codecs = new Codecs();
+    private final ValueCodec codec = codecs.codec;
+    private final Yard yard = new Yard();
+    private final byte[] saved = codec.save(yard);
+
+    static final class Crate {
+        int weight;
+    }
+
+    static final class Gate {
+        final ReentrantLock lock = new ReentrantLock();
+        final Map<String, Integer> passes = new HashMap<>();
+        int opened;
+    }
+
+    static final class Yard {
+        int count = 1;
+        volatile boolean closed;
+        final Object lock = new Object();
+        final AtomicLong visits = new AtomicLong();
+        final AtomicLong sameVisits = visits;
+        final long[] totals = new long[2];
+        final Gate gate = new Gate();
+        final List<Crate> crates = new ArrayList<>(List.of(new Crate(), new Crate()));
+        Crate first = crates.getFirst();
+        Object anything = "text";
+    }
+
+    private long bits(String... fields) {
+        return codecs.bits(Yard.class, fields);
+    }
+
+    @Test
+    void changesBelowFinalFieldsAreUndoneInPlace() {
+        List<Object> before = List.of(yard.lock, yard.totals, yard.gate, yard.gate.lock, yard.gate.passes, yard.first);
+        yard.count++;
+        yard.totals[1]++;
+        yard.visits.incrementAndGet();
+        yard.gate.opened++;
+        yard.gate.passes.put("a", 1);
+        assertThat(codec.restore(yard, saved, 0)).isZero();
+        assertThat(codec.save(yard)).isEqualTo(saved);
+        assertThat(List.of(yard.lock, yard.totals, yard.gate, yard.gate.lock, yard.gate.passes, yard.first))
+                .zipSatisfy(before, (now, then) -> assertThat(now).isSameAs(then));
+    }
+
+    @Test
+    void aReplacedObjectIsReportedAndNeverOverwrittenWithAnother() {
+        Crate second = yard.crates.getLast();
+        yard.crates.removeFirst();
+        second.weight = 9;
+        assertThat(codec.restore(yard, saved, 0)).isEqualTo(bits("crates"));
+        assertThat(codec.save(yard)).isEqualTo(saved);
+        assertThat(yard.crates.getFirst()).isSameAs(yard.first);
+        assertThat(second.weight).isEqualTo(9);
+    }
+
+    @Test
+    void aValueThatCouldNotBeSavedIsUndone() {
+        yard.anything = Thread.currentThread();
+        codec.restore(yard, saved, 0);
+        assertThat(yard.anything).isEqualTo("text");
+    }
+
+    record Label(List<String> words) {
+        static final Label BLANK = new Label(List.of("-"));
+    }
+
+    static final class Shelf {
+        final Label fixed = Label.BLANK;
+        final List<Object> items = new ArrayList<>(List.of(Label.BLANK, Label.BLANK.words, Optional.empty()));
+        Label label = Label.BLANK;
+    }
+
+    @Test
+    void anUndoingBringsConstantsBackAndNeverWritesIntoThem() {
+        Constants.announce(Label.BLANK, Label.class);
+        Shelf shelf = new Shelf();
+        byte[] state = codec.save(shelf);
+        shelf.label = new Label(List.of("new"));
+        shelf.items.replaceAll(_ -> Optional.of(shelf.label));
+        assertThat(codec.restore(shelf, state, 0)).isZero();
+        assertThat(List.of(shelf.fixed, shelf.label, shelf.items.getFirst())).allMatch(item -> item == Label.BLANK);
+        assertThat(shelf.items.get(1)).isEqualTo(Label.BLANK.words).isEqualTo(List.of("-"));
+        assertThat(shelf.items.get(2)).isSameAs(Optional.empty());
+    }
+
+    @Test
+    void keptFieldsAreLeftAloneWithWhatTheyShare() {
+        yard.count++;
+        yard.closed = true;
+        yard.visits.set(5);
+        codec.restore(yard, saved, bits("closed", "visits"));
+        assertThat(List.of(yard.count, yard.closed, yard.visits.get())).containsExactly(1, true, 5L);
+        assertThat(yard.sameVisits).isSameAs(yard.visits);
+    }
+
+    @Test
+    void savingSomeFieldsLeavesOutTheOthersAndKeepsSharing() {
+        yard.count++;
+        yard.totals[0]++;
+        yard.closed = true;
+        yard.visits.set(5);
+        yard.first = yard.crates.getLast();
+        StateDiff diff = compare();
+        long fields = diff.sharing(bits("closed", "visits", "first"));
+        assertThat(fields).isEqualTo(bits("closed", "visits", "sameVisits", "first", "crates"));
+        Yard loaded = codecs.load(Yard.class, diff.save(fields, Map.of()));
+        assertThat(List.of(loaded.count, loaded.totals[0], loaded.closed, loaded.visits.get()))
+                .containsExactly(1, 0L, true, 5L);
+        assertThat(loaded.sameVisits).isSameAs(loaded.visits);
+        assertThat(loaded.first).isSameAs(loaded.crates.getLast());
+        assertThat(compare().save(0, Map.of())).isEqualTo(saved);
+    }
+
+    @Test
+    void aGivenValueIsSavedInPlaceOfTheLiveOne() {
+        yard.count = 2;
+        byte[] state = compare().save(0, Map.of(Long.numberOfTrailingZeros(bits("count")), 3));
+        assertThat(codecs.load(Yard.class, state).count).isEqualTo(3);
+    }
+
+    private StateDiff compare() {
+        return codec.compare(yard, saved, () -> {});
+    }
+}

@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** Reads what {@link Out} wrote. Input that ends early or has an impossible length is an IllegalArgumentException. */
 public final class In {
+    private static final int LONGEST_VARINT = 10;
+
     private byte[] bytes;
     private int limit;
     private int position;
@@ -49,19 +51,29 @@ public final class In {
     }
 
     public long varint() {
-        return position < limit && bytes[position] >= 0 ? bytes[position++] : longVarint();
+        int at = position;
+        int first = at < limit ? bytes[at] : -1;
+        if (first < 0) {
+            return longVarint();
+        }
+        position = at + 1;
+        return first;
     }
 
     private long longVarint() {
+        byte[] from = bytes;
+        int at = position;
+        int end = at + Math.min(limit - at, LONGEST_VARINT);
         long value = 0;
-        for (int shift = 0; shift < 64; shift += 7) {
-            int next = u8();
+        for (int shift = 0; at < end; shift += 7) {
+            byte next = from[at++];
             value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) {
+            if (next >= 0) {
+                position = at;
                 return value;
             }
         }
-        throw new IllegalArgumentException("malformed input: a number is over ten bytes long");
+        throw badVarint();
     }
 
     /** A varint that must fit a non-negative int. */
@@ -99,6 +111,12 @@ public final class In {
     // Apart, so that the compiler finds the methods above small enough to inline.
     private IllegalArgumentException endsBefore(int length) {
         return new IllegalArgumentException("malformed input: " + length + " bytes wanted, " + remaining() + " left");
+    }
+
+    private IllegalArgumentException badVarint() {
+        return remaining() < LONGEST_VARINT
+                ? endsBefore(remaining() + 1)
+                : new IllegalArgumentException("malformed input: a number is over ten bytes long");
     }
 
     private static IllegalArgumentException badCount(long value) {

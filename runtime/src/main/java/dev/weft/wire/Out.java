@@ -6,6 +6,8 @@ import java.util.Arrays;
 /** A growing buffer that messages, records and values are written to. Fixed-width numbers are little-endian. */
 public final class Out {
 
+    private static final int LARGEST_ARRAY = Integer.MAX_VALUE - 8;
+
     private byte[] bytes;
     private int size;
 
@@ -26,8 +28,10 @@ public final class Out {
     }
 
     public Out u8(int value) {
-        reserve(1);
-        bytes[size++] = (byte) value;
+        byte[] to = bytes;
+        int at = size;
+        (at < to.length ? to : grow(1))[at] = (byte) value;
+        size = at + 1;
         return this;
     }
 
@@ -36,23 +40,24 @@ public final class Out {
     }
 
     public Out i32(int value) {
-        reserve(4);
-        Bytes.setI32(bytes, size, value);
+        Bytes.setI32(withRoom(4), size, value);
         size += 4;
         return this;
     }
 
     public Out i64(long value) {
-        reserve(8);
-        Bytes.setI64(bytes, size, value);
+        Bytes.setI64(withRoom(8), size, value);
         size += 8;
         return this;
     }
 
     /** Seven bits a byte; a negative number takes ten. */
     public Out varint(long value) {
-        reserve(10);
-        byte[] to = bytes;
+        return (value & ~0x7FL) == 0 ? u8((int) value) : longVarint(value);
+    }
+
+    private Out longVarint(long value) {
+        byte[] to = withRoom(10);
         int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -64,8 +69,7 @@ public final class Out {
     }
 
     public Out raw(byte[] source, int offset, int length) {
-        reserve(length);
-        System.arraycopy(source, offset, bytes, size, length);
+        System.arraycopy(source, offset, withRoom(length), size, length);
         size += length;
         return this;
     }
@@ -103,12 +107,20 @@ public final class Out {
 
     /** Makes room for that many more bytes. */
     public void reserve(int more) {
-        if (more > bytes.length - size) {
-            grow(more);
-        }
+        withRoom(more);
     }
 
-    private void grow(int more) {
-        bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+    private byte[] withRoom(int more) {
+        byte[] to = bytes;
+        return more <= to.length - size ? to : grow(more);
+    }
+
+    /** Longer than the 35 bytecodes that the compiler inlines at a rare call, so the methods above stay small. */
+    private byte[] grow(int more) {
+        int needed = Math.addExact(size, more);
+        int doubled = (int) Math.min(2L * bytes.length, LARGEST_ARRAY);
+        byte[] larger = Arrays.copyOf(bytes, Math.max(needed, doubled));
+        bytes = larger;
+        return larger;
     }
 }

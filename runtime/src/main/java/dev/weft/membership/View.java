@@ -6,6 +6,7 @@ import dev.weft.placement.ShardMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the controllers have agreed, as of one epoch. Immutable. */
@@ -59,8 +60,21 @@ public interface View {
         Address address();
     }
 
-    /** A dead thread that is still in library code, with the hash of each monitor that it holds anywhere. */
+    /** A dead thread that has not stopped, with the hash of each monitor that it holds anywhere. */
     record Stuck(ThreadId thread, List<Long> monitors) {
+        /** No monitor has this hash. */
+        private static final long UNKNOWN = 0;
+
+        public Stuck withUnknownMonitors() {
+            return new Stuck(
+                    thread, Stream.concat(monitors.stream(), Stream.of(UNKNOWN)).toList());
+        }
+
+        /** Whether it may also hold any monitor that was on an evicted node. */
+        public boolean hasUnknownMonitors() {
+            return monitors.contains(UNKNOWN);
+        }
+
         /**
          * The shards for {@link #hasUnclaimedLoans}. Like a stuck thread's monitors, they must be known when a barrier
          * ends, and outlast an evicted member's lease. So they are reported the same way, under a number that no thread has.

@@ -62,7 +62,11 @@ final class Casualties {
     }
 
     private void examine(Strand strand) {
-        if (strand.death != null || strands.get(strand.id) != strand) {
+        if (strands.get(strand.id) != strand) {
+            return;
+        }
+        if (strand.death != null) {
+            fence.lostAfterDeath(strand);
             return;
         }
         long gone = goneFrom(strand);
@@ -78,7 +82,7 @@ final class Casualties {
         if (named != 0) {
             return named;
         }
-        for (Echo.Callee callee : Fence.callees(strand)) {
+        for (Echo.Callee callee : DeadThread.callees(strand)) {
             if (site.isGone(callee.member())) {
                 return callee.member();
             }

@@ -2,30 +2,22 @@ package dev.weft.thread;
 
 import dev.weft.loop.Attention;
 import dev.weft.loop.Loop;
-import dev.weft.membership.View;
-import dev.weft.model.Ref;
-import dev.weft.model.ThreadId;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.weft.thread.DeadThread.State;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the threads that {@link Fence} has declared dead until they are fenced, and reports to the barrier.
+ * Takes each {@link DeadThread} through its states, and clears up after it once it is fenced.
  *
- * <p>The member reports an epoch once each thread that died here before it or of it has stopped here, or is listed as
- * stuck. The caller of an evicted member also waits for the frames further out. None of that waits for a later death, or for
- * longer than {@link #LONGEST_STUCK_NANOS}. So a member whose loop runs well enough to keep its lease also reports.
+ * <p>No thread unwinds for longer than {@link #LONGEST_UNWINDING_NANOS} before it is listed as stuck. So a member whose loop
+ * runs well enough to keep its lease also reports to the barrier. That time decides only what is listed, never what is freed.
  */
 final class DeadWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DeadWatch.class);
@@ -41,7 +33,7 @@ final class DeadWatch {
     /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
     private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
 
-    private static final long LONGEST_STUCK_NANOS = 2_000 * Limits.MILLI;
+    private static final long LONGEST_UNWINDING_NANOS = 2_000 * Limits.MILLI;
 
     private static final int LOGGED_THREADS = 5;
 
@@ -49,28 +41,16 @@ final class DeadWatch {
     private final Strands strands;
     private final Rollbacks rollbacks;
     private final Origin origin;
-    private final Loans loans;
-    private final Casualties casualties;
+    private final BarrierReport report;
+    private final LongSupplier searchedEpoch;
 
-    /** The dead that are not yet fenced are in one of these. Only a message or a view can move on those that rest. */
-    private final Set<Strand> watched = new LinkedHashSet<>();
+    private final Map<Strand, DeadThread> unfenced = new LinkedHashMap<>();
 
-    private final Set<Strand> resting = new LinkedHashSet<>();
+    /** Those that are polled. Only a message or a view can move the others on. */
+    private final Set<DeadThread> watched = new LinkedHashSet<>();
 
-    /** The dead that hold the report back, and those that it lists, as of their last review. */
-    private final Set<Strand> unwinding = new HashSet<>();
+    private final Slices<DeadThread> pass;
 
-    private final Map<Strand, View.Stuck> stuck = new LinkedHashMap<>();
-
-    /** Shards that are reported like those with unclaimed loans, so that nobody opens them, until the thread is fenced. */
-    private final Map<Strand, List<Long>> closedShards = new HashMap<>();
-
-    private final Slices<Strand> pass;
-
-    private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
-    private final Set<ThreadId> stuckThreads = new HashSet<>();
-    private List<View.Stuck> stuckInView = List.of();
-    private long stableEpoch;
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
     private long lastCheckNanos;
@@ -80,90 +60,81 @@ final class DeadWatch {
     private boolean anyNewlyStuck;
     private boolean attention;
 
-    DeadWatch(Site site, Strands strands, Rollbacks rollbacks, Origin origin, Loans loans, Casualties casualties) {
+    /** @param searchedEpoch see {@link Casualties#searchedEpoch} */
+    DeadWatch(
+            Site site,
+            Strands strands,
+            Rollbacks rollbacks,
+            Origin origin,
+            BarrierReport report,
+            LongSupplier searchedEpoch) {
         this.site = site;
         this.strands = strands;
         this.rollbacks = rollbacks;
         this.origin = origin;
-        this.loans = loans;
-        this.casualties = casualties;
+        this.report = report;
+        this.searchedEpoch = searchedEpoch;
         pass = new Slices<>(site.loop, this::review, this::passEnded);
     }
 
+    /** Null unless the strand is dead and not yet fenced. */
+    @Nullable
+    DeadThread get(@Nullable Strand strand) {
+        return unfenced.get(strand);
+    }
+
     /** Makes a thread that has just died notice it. */
-    void add(Strand strand, Death death) {
-        kick(strand, death);
+    void add(DeadThread thread) {
+        unfenced.put(thread.strand, thread);
+        kick(thread);
         setAttention(true);
-        if (mayRunInside(strand) || death.echo.awaitsOuterFrames()) {
-            unwinding.add(strand);
+        if (thread.lostMonitors.askIfNeeded() || thread.runsHere()) {
+            beginUnwinding(thread);
         }
-        reviewSoon(strand);
+        reviewSoon(thread);
+    }
+
+    /** Comes before the member reports the eviction. */
+    void memberLost(DeadThread thread) {
+        if (thread.lostMonitors.askIfNeeded() && thread.state() == State.STOPPED) {
+            beginUnwinding(thread);
+            reviewSoon(thread);
+        }
+    }
+
+    private void beginUnwinding(DeadThread thread) {
+        thread.unwindingSinceNanos = site.loop.nanoTime();
+        thread.lastReportableEpoch = searchedEpoch.getAsLong();
+        report.move(thread, State.UNWINDING);
     }
 
     /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
-    private static void kick(Strand strand, Death death) {
+    private static void kick(DeadThread thread) {
+        Strand strand = thread.strand;
         if (strand.thread != null
                 && !strand.isBlocked()
                 && (strand.isStarted() || strand.isInside())
                 && !ClassInits.isRunning(strand.thread)) {
-            death.kicked = true;
+            thread.death.kicked = true;
             strand.raise();
         }
     }
 
-    /** A caller that is outside all objects and monitors has only the runtime's frames to leave. A client has mostly such. */
-    private static boolean mayRunInside(Strand strand) {
-        return strand.isInside()
-                && (strand.life == null
-                        || strand.frame != null
-                        || strand.filling != null
-                        || strand.anchors.length > 0
-                        || (strand.outcall != null && strand.outcall.enters)
-                        || strand.footprint.size() > 1
-                        || !strand.footprint.monitors().isEmpty());
-    }
-
-    void keepClosed(Strand strand, int shard) {
-        closedShards.computeIfAbsent(strand, _ -> new ArrayList<>()).add((long) shard);
-    }
-
-    void reviewSoon(Strand strand) {
-        resting.remove(strand);
-        watched.add(strand);
+    void reviewSoon(DeadThread thread) {
+        watched.add(thread);
         if (pass.isUnderWay()) {
-            pass.add(strand);
+            pass.add(thread);
         }
-        checkSoon();
-    }
-
-    void viewChanged(View view, boolean anyGone) {
-        boolean stuckChanged = !view.stuck().equals(stuckInView);
-        if (stuckChanged) {
-            stuckInView = view.stuck();
-            stuckMonitors.clear();
-            stuckThreads.clear();
-            for (View.Stuck listed : stuckInView) {
-                stuckMonitors.addAll(listed.monitors());
-                stuckThreads.add(listed.thread());
-            }
-        }
-        if (anyGone || stuckChanged || view.stableEpoch() != stableEpoch) {
-            List.copyOf(resting).forEach(this::reviewSoon);
-        }
-        stableEpoch = view.stableEpoch();
-    }
-
-    boolean isStuckIn(Ref ref) {
-        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.monitorNames.of(ref));
-    }
-
-    boolean isListedAsStuck(ThreadId thread) {
-        return stuckThreads.contains(thread);
-    }
-
-    private void checkSoon() {
         if (!checkIsNear) {
             scheduleCheck(CHECK_NANOS);
+        }
+    }
+
+    void reviewAllSoon() {
+        for (DeadThread thread : List.copyOf(unfenced.values())) {
+            if (!watched.contains(thread)) {
+                reviewSoon(thread);
+            }
         }
     }
 
@@ -198,92 +169,85 @@ final class DeadWatch {
             anyNewlyStuck = false;
             LOG.warn(
                     "{} dead threads have not stopped, and keep their locks until they have, such as {}",
-                    stuck.size(),
-                    stuck.keySet().stream()
+                    report.stuck().size(),
+                    report.stuck().stream()
                             .limit(LOGGED_THREADS)
-                            .map(of -> of.id)
+                            .map(thread -> thread.strand.id)
                             .toList());
         }
-        report();
+        report.send(searchedEpoch.getAsLong());
         if (!watched.isEmpty() && !checkIsNear) {
             scheduleCheck(anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
         }
     }
 
-    /** One that is blocked in the runtime only awaits its turn. It is listed in the end, so that the barrier can end. */
-    private long stuckNanos(Strand strand) {
-        long nanos = Limits.STUCK_NANOS + (watched.size() + resting.size()) * STUCK_NANOS_PER_DEAD;
-        return strand.isBlocked() ? LONGEST_STUCK_NANOS : Math.min(nanos, LONGEST_STUCK_NANOS);
-    }
-
-    private void review(Strand strand) {
-        if (!watched.contains(strand)) {
+    private void review(DeadThread thread) {
+        if (!watched.contains(thread)) {
             return; // it joined the pass twice
         }
-        Death death = Objects.requireNonNull(strand.death);
-        long age = site.loop.nanoTime() - death.atNanos;
+        Strand strand = thread.strand;
+        boolean graceIsOver = site.loop.nanoTime() - thread.death.atNanos > Limits.GRACE_NANOS;
         boolean inside = strand.isInside();
+
+        // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
         boolean runs = inside || (strand.life != null && strand.life.runsOn());
-        if (strand.life != null && (!runs || age > Limits.GRACE_NANOS)) {
+        if (strand.life != null && (!runs || graceIsOver)) {
             origin.failed(strand);
         }
-        if (runs && age > Limits.GRACE_NANOS) {
-            kick(strand, death);
+        if (runs && graceIsOver) {
+            kick(thread);
         }
         anyRuns |= runs;
-        if (!mayRunInside(strand)) {
-            death.echo.stoppedHere();
-            stuck.remove(strand);
-            if (!death.echo.awaitsOuterFrames() || age > LONGEST_STUCK_NANOS || site.expelled() != null) {
-                unwinding.remove(strand);
-            }
-        } else if (age > stuckNanos(strand) && unwinding.remove(strand)) {
-            stuck.put(strand, new View.Stuck(strand.id, death.monitors));
-            anyNewlyStuck = true;
-        }
-        if (stuck.containsKey(strand)) {
-            death.echo.stoppedHere();
-        } else if (inside) {
-            anyUnwinds = true;
+        updateState(thread);
+        if (inside) {
+            anyUnwinds |= thread.state() != State.STUCK;
         } else {
-            stopped(strand, death, runs);
+            clearUp(thread);
+        }
+        if (!runs && thread.state() != State.UNWINDING) {
+            watched.remove(thread);
         }
     }
 
-    /** A started thread that {@code runs} on outside all shared calls stays watched, so that its polls can end it. */
-    private void stopped(Strand strand, Death death, boolean runs) {
-        rollbacks.stopped(strand);
-        boolean holdsAnything = rollbacks.awaitsFence(strand) || closedShards.containsKey(strand);
-        boolean fenced = site.expelled() != null || death.echo.advance(holdsAnything);
-        if (fenced) {
-            strands.remove(strand);
-            closedShards.remove(strand);
-            rollbacks.fenced(strand);
+    private void updateState(DeadThread thread) {
+        boolean runsHere = thread.runsHere();
+        if (!runsHere) {
+            thread.lostMonitors.stoppedHere();
         }
-        if (!runs && !unwinding.contains(strand)) {
-            watched.remove(strand);
-            if (!fenced) {
-                resting.add(strand);
-            }
-        }
-    }
-
-    /** The membership sends a report only if it says something new. */
-    void report() {
-        if (site.expelled() != null) {
+        State state = thread.state();
+        if (state != State.UNWINDING && state != State.STUCK) {
             return;
         }
-        long epoch = casualties.searchedEpoch();
-        for (Strand strand : unwinding) {
-            epoch = Math.min(epoch, Objects.requireNonNull(strand.death).afterEpoch);
+        if (!runsHere && (site.expelled() != null || !thread.lostMonitors.awaitsAnswers())) {
+            report.move(thread, State.STOPPED);
+        } else if (state == State.UNWINDING
+                && site.loop.nanoTime() - thread.unwindingSinceNanos > stuckNanos(thread, runsHere)) {
+            report.move(thread, State.STUCK);
+            anyNewlyStuck = true;
         }
-        Set<Long> shards = new TreeSet<>(loans.unclaimed());
-        closedShards.values().forEach(shards::addAll);
-        List<View.Stuck> listed = new ArrayList<>(stuck.values());
-        if (!shards.isEmpty()) {
-            listed.add(View.Stuck.loans(site.self, List.copyOf(shards)));
+    }
+
+    /** One that is blocked in the runtime, or on another member, may only await its turn. */
+    private long stuckNanos(DeadThread thread, boolean runsHere) {
+        long nanos = Limits.STUCK_NANOS + unfenced.size() * STUCK_NANOS_PER_DEAD;
+        return runsHere && !thread.strand.isBlocked()
+                ? Math.min(nanos, LONGEST_UNWINDING_NANOS)
+                : LONGEST_UNWINDING_NANOS;
+    }
+
+    /** The strand has left all shared calls and monitors here. */
+    private void clearUp(DeadThread thread) {
+        Strand strand = thread.strand;
+        rollbacks.stopped(strand);
+        boolean holdsAnything = rollbacks.awaitsFence(strand) || !thread.closedShards.isEmpty();
+        if (thread.state() == State.STOPPED && (site.expelled() != null || thread.echo.advance(holdsAnything))) {
+            report.move(thread, State.FENCED);
+            unfenced.remove(strand);
+            strands.remove(strand);
         }
-        site.membership.report(epoch, listed);
+        if (thread.state() == State.FENCED) {
+            rollbacks.fenced(strand);
+        }
     }
 
     private void setAttention(boolean wanted) {

@@ -1,24 +1,15 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one member knows of a thread's death; see {@link Fence}. */
+/** Why a thread is dead on one member, and how its Java thread there is made to stop. {@link DeadThread} has its states. */
 final class Death {
     /** A dead thread that swallows its error outside all shared calls and monitors is stopped after this. */
     private static final long LAST_WORDS_NANOS = 5_000 * Limits.MILLI;
 
     final String reason;
     final long atNanos;
-
-    /** The monitors that the thread held anywhere, as far as this member knows. */
-    final List<Long> monitors;
-
-    /** The member reports no epoch after this one until the thread has stopped here or is listed as stuck. */
-    final long afterEpoch;
-
-    final Echo echo;
 
     /** The thread has had its error. Written by its own Java thread. */
     volatile boolean thrown;
@@ -36,12 +27,9 @@ final class Death {
     /** The Java thread was interrupted only to wake it. */
     boolean kicked;
 
-    Death(String reason, long atNanos, List<Long> monitors, long afterEpoch, Echo echo) {
+    Death(String reason, long atNanos) {
         this.reason = reason;
         this.atNanos = atNanos;
-        this.monitors = monitors;
-        this.afterEpoch = afterEpoch;
-        this.echo = echo;
     }
 
     /** Whether a poll on the dead strand's own thread is to throw. */

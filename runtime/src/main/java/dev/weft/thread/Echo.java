@@ -19,8 +19,7 @@ import java.util.List;
  *       to an earlier member, which only confirms that it has the notice.
  *   <li>An evicted member cannot say whom it called. All those parts have it in their footprints, so they find out from
  *       the view, and the barrier answers for them.
- *   <li>The barrier also frees the evicted member's own monitors. So its caller asks the members before it to stop their parts,
- *       and holds its report back for their answers. Those wait for nothing else.
+ *   <li>The barrier also frees the evicted member's own monitors; see {@link LostMonitors}.
  * </ul>
  *
  * <pre>
@@ -64,16 +63,14 @@ final class Echo {
     /** Members that wait until the state is past {@code STOPPING}. */
     private final LongArrayList askers = new LongArrayList();
 
-    /** Members before an evicted one that have yet to say that their own parts have stopped; and those that ask it of this one. */
-    private final LongArrayList outer = new LongArrayList(0);
-
-    private final LongArrayList inner = new LongArrayList(0);
-
     /** The barrier answers for awaited members that are gone, once this epoch is stable. 0 if none is. */
     private long barrierEpoch;
 
-    /** A callback may still come, and would start the thread afresh on a member that had forgotten its death. */
-    private boolean mayBeCalledBack;
+    /**
+     * The member must not forget the death before the whole thread has stopped. A callback would start the thread afresh,
+     * and a later member may yet be lost with its monitors.
+     */
+    private boolean hasLaterMembers;
 
     private State state = State.STOPPING;
 
@@ -97,34 +94,15 @@ final class Echo {
             if (indexOf(footprint, footprint.member(i)) == i) {
                 ask(footprint.member(i), Dead.Answer.WHEN_STOPPED);
             }
+            hasLaterMembers |= footprint.member(i) != cluster.self();
         }
-        mayBeCalledBack = own < intact && !callees.isEmpty();
-        boolean borders = intact < footprint.size();
+        hasLaterMembers |= own < intact && !callees.isEmpty();
         for (Callee callee : callees) {
-            borders |= cluster.isGone(callee.member);
             if (callee.footprintSize <= intact) {
                 boolean isCallback = indexOf(footprint, callee.member) < own;
                 ask(callee.member, isCallback ? Dead.Answer.AT_ONCE : Dead.Answer.WHEN_STOPPED);
             }
         }
-        for (int i = 0; borders && own < intact && i < intact; i++) {
-            if (footprint.member(i) != cluster.self() && !outer.contains(footprint.member(i))) {
-                outer.add(footprint.member(i));
-                cluster.send(footprint.member(i), new Dead(thread, Dead.Answer.WHEN_STOPPED_THERE, reason));
-            }
-        }
-    }
-
-    /** Whether a frame outside the evicted member's may still be running its handlers. */
-    boolean awaitsOuterFrames() {
-        outer.removeIf((long member) -> cluster.isGone(member));
-        return !outer.isEmpty();
-    }
-
-    /** The thread can run in no object or monitor here any more, or is listed as stuck. Call again after each question. */
-    void stoppedHere() {
-        inner.forEach((long asker) -> cluster.send(asker, new Stopped(thread, true)));
-        inner.clear();
     }
 
     /** Where the footprint first names the member, or else its size. */
@@ -138,23 +116,21 @@ final class Echo {
 
     /** Makes the origin begin its echo, and give the thread's callers their error. */
     void tellOrigin() {
-        if (thread.origin() != cluster.self() && !outer.contains(thread.origin())) {
-            cluster.send(thread.origin(), new Dead(thread, Dead.Answer.NONE, reason));
+        if (thread.origin() != cluster.self()) {
+            cluster.send(thread.origin(), new Dead(thread, Dead.Answer.NONE, 0, reason));
         }
     }
 
     private void ask(long member, Dead.Answer answer) {
         if (!awaited.contains(member)) {
             awaited.add(member);
-            cluster.send(member, new Dead(thread, answer, reason));
+            cluster.send(member, new Dead(thread, answer, 0, reason));
         }
     }
 
     void asked(long by, Dead.Answer answer) {
         if (answer == Dead.Answer.WHEN_STOPPED && state == State.STOPPING) {
             askers.add(by);
-        } else if (answer == Dead.Answer.WHEN_STOPPED_THERE) {
-            inner.add(by);
         } else {
             answerAtOnce(cluster, by, thread, answer);
         }
@@ -167,10 +143,9 @@ final class Echo {
         }
     }
 
-    /** Returns whether that was the last answer awaited of its kind. */
-    boolean answered(long by, Stopped answer) {
-        LongArrayList open = answer.local() ? outer : awaited;
-        return open.rem(by) && open.isEmpty();
+    /** Returns whether that was the last answer awaited. */
+    boolean answered(long by) {
+        return awaited.rem(by) && awaited.isEmpty();
     }
 
     /**
@@ -183,7 +158,7 @@ final class Echo {
         if (state == State.STOPPING && hasAllAnswers()) {
             state = State.STOPPED;
             askers.forEach((long asker) -> cluster.send(asker, new Stopped(thread, false)));
-            if ((holdsAnything || mayBeCalledBack) && thread.origin() != cluster.self()) {
+            if ((holdsAnything || hasLaterMembers) && thread.origin() != cluster.self()) {
                 ask(thread.origin(), Dead.Answer.WHEN_STOPPED);
             }
         }

@@ -5,22 +5,20 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Declares threads dead, stops them, and frees their monitors once no part of them can run (P6, P7).
+ * Declares threads dead, so that they are stopped and their monitors are freed once no part of them can run (P6, P7).
  *
- * <pre>
- * alive   -> dead      its footprint or a callee is evicted; an operator condemns it; another member says Dead; or this
- *                      member gives up on it. The origin is told, and so are the later members of its chain
- * dead    -> stopped   its Java thread has left all shared calls and monitors here
- * stopped -> fenced    its {@link Echo} says that it has stopped everywhere. {@link Rollbacks} clears up after it
- * </pre>
- *
- * <p>This class makes the first change, and {@link DeadWatch} the others.
+ * <p>A thread dies on this member when a member of its footprint or a callee is evicted, an operator condemns it, another
+ * member says {@link Dead}, or this member gives up on it. The origin is told, and so are the later members of its chain.
+ * From then on it is a {@link DeadThread}, which {@link DeadWatch} follows up.
  */
 final class Fence implements Echo.Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -28,90 +26,102 @@ final class Fence implements Echo.Cluster {
     private final Site site;
     private final Strands strands;
     private final Interrupts interrupts;
+    private final BarrierReport report;
     private final DeadWatch dead;
     private final Casualties casualties;
 
     /** An eviction can bring tens of thousands of notices at once. */
     private final Slices<Runnable> notices;
 
+    /** What all members have reported, as of the last view. */
+    private List<View.Stuck> stuck = List.of();
+
+    private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
+    private final Set<ThreadId> stuckThreads = new HashSet<>();
+    private long stableEpoch;
+
     Fence(Site site, Strands strands, Interrupts interrupts, Rollbacks rollbacks, Origin origin, Loans loans) {
         this.site = site;
         this.strands = strands;
         this.interrupts = interrupts;
         casualties = new Casualties(site, strands, this);
-        dead = new DeadWatch(site, strands, rollbacks, origin, loans, casualties);
+        report = new BarrierReport(site, loans::unclaimed);
+        dead = new DeadWatch(site, strands, rollbacks, origin, report, casualties::searchedEpoch);
         notices = new Slices<>(site.loop, Runnable::run, () -> {});
     }
 
     /** Gives up on the thread. */
     void kill(Strand strand, String reason) {
         if (strand.death == null) {
-            die(strand, reason).echo.tellOrigin();
+            DeadThread thread = declareDead(strand, reason);
+            if (!thread.lostMonitors.hasToldOrigin()) {
+                thread.echo.tellOrigin();
+            }
         }
     }
 
     /** As {@link #kill}, for a thread in an object that the shard's next primary must not open until the thread is fenced. */
     void killBeforeFailover(Strand strand, int shard, String reason) {
         kill(strand, reason);
-        dead.keepClosed(strand, shard);
+        DeadThread thread = dead.get(strand);
+        if (thread != null) {
+            report.keepClosed(thread, shard);
+        }
     }
 
-    /** The view shows that a member which the thread needs is gone. */
+    /** The view shows that a member which the living thread needs is gone. */
     void lost(Strand strand, long member, String reason) {
         // The member that called the lost one tells the origin. Of those behind it, only the head does, to be sure.
         Footprint footprint = strand.footprint;
         if (strand.head || Echo.indexOf(footprint, member) > Echo.indexOf(footprint, site.self)) {
             kill(strand, reason);
         } else {
-            die(strand, reason);
+            declareDead(strand, reason);
         }
     }
 
-    private Death die(Strand strand, String reason) {
-        Death death = strand.death;
-        if (death == null) {
-            Echo echo = new Echo(this, strand.id, reason);
-            death = new Death(
-                    reason, site.loop.nanoTime(), strand.footprint.monitors(), casualties.searchedEpoch(), echo);
-            strand.death = death;
-            LOG.debug("thread {} failed: {}", strand.id, reason);
-            echo.begin(strand.footprint, callees(strand));
-            interrupts.arrived(strand);
-            strand.wake();
-            dead.add(strand, death);
+    /** The view shows that some member is gone, and the thread was dead before. */
+    void lostAfterDeath(Strand strand) {
+        DeadThread thread = dead.get(strand);
+        if (thread != null) {
+            dead.memberLost(thread);
         }
-        return death;
     }
 
-    /** A callee that has replied has no part of the thread left, unless it was asked for a monitor. */
-    static List<Echo.Callee> callees(Strand strand) {
-        List<Echo.Callee> callees = new ArrayList<>(1);
-        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
-            if (call.reply == null || call.enters) {
-                callees.add(new Echo.Callee(call.target, call.footprint));
-            }
-        }
-        return callees;
+    private DeadThread declareDead(Strand strand, String reason) {
+        LOG.debug("thread {} failed: {}", strand.id, reason);
+        Death death = new Death(reason, site.loop.nanoTime());
+        strand.death = death;
+        DeadThread thread = new DeadThread(strand, death, this);
+        interrupts.arrived(strand);
+        strand.wake();
+        dead.add(thread);
+        return thread;
+    }
+
+    /** Null if the thread is fenced here, or has no part here. */
+    private @Nullable DeadThread ensureDead(@Nullable Strand strand, String reason) {
+        return strand != null && strand.death == null ? declareDead(strand, reason) : dead.get(strand);
     }
 
     void told(long from, Dead notice) {
         notices.add(() -> {
-            Strand strand = strands.get(notice.thread());
-            if (strand == null) {
+            DeadThread thread = ensureDead(strands.get(notice.thread()), notice.reason());
+            if (thread == null) {
                 Echo.answerAtOnce(this, from, notice.thread(), notice.answer());
+            } else if (notice.answer() == Dead.Answer.WHEN_STOPPED_THERE) {
+                thread.lostMonitors.asked(from, notice);
+                dead.reviewSoon(thread);
             } else {
-                die(strand, notice.reason()).echo.asked(from, notice.answer());
-                if (notice.answer() == Dead.Answer.WHEN_STOPPED_THERE) {
-                    dead.reviewSoon(strand);
-                }
+                thread.echo.asked(from, notice.answer());
             }
         });
     }
 
     void confirmed(long from, Stopped answer) {
-        Strand strand = strands.get(answer.thread());
-        if (strand != null && strand.death != null && strand.death.echo.answered(from, answer)) {
-            dead.reviewSoon(strand);
+        DeadThread thread = dead.get(strands.get(answer.thread()));
+        if (thread != null && (answer.local() ? thread.lostMonitors.answered(from) : thread.echo.answered(from))) {
+            dead.reviewSoon(thread);
         }
     }
 
@@ -122,7 +132,26 @@ final class Fence implements Echo.Cluster {
                 kill(strand, reason);
             }
         });
-        dead.viewChanged(view, casualties.viewChanged(view));
+        boolean anyGone = casualties.viewChanged(view);
+        if (readStuck(view) || anyGone || view.stableEpoch() != stableEpoch) {
+            dead.reviewAllSoon();
+        }
+        stableEpoch = view.stableEpoch();
+    }
+
+    /** Returns whether the list has changed. */
+    private boolean readStuck(View view) {
+        if (view.stuck().equals(stuck)) {
+            return false;
+        }
+        stuck = view.stuck();
+        stuckMonitors.clear();
+        stuckThreads.clear();
+        for (View.Stuck listed : stuck) {
+            stuckMonitors.addAll(listed.monitors());
+            stuckThreads.add(listed.thread());
+        }
+        return true;
     }
 
     /** An evicted member that the footprint names, or 0. */
@@ -144,21 +173,25 @@ final class Fence implements Echo.Cluster {
         }
     }
 
+    /** Whether some member lists a stuck thread that holds the object's monitor. */
     boolean isStuckIn(Ref ref) {
-        return dead.isStuckIn(ref);
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.monitorNames.of(ref));
     }
 
     /** The member's locks may have moved already, so its threads get no grace inside them. */
     void expelled(String reason) {
         for (Strand strand : List.copyOf(strands.values())) {
-            die(strand, reason).skipHandlers = true;
-            dead.reviewSoon(strand);
+            DeadThread thread = ensureDead(strand, reason);
+            if (thread != null) {
+                thread.death.skipHandlers = true;
+                dead.reviewSoon(thread);
+            }
         }
     }
 
     /** Brings the report to the barrier up to date. */
     void report() {
-        dead.report();
+        report.send(casualties.searchedEpoch());
     }
 
     @Override
@@ -183,6 +216,6 @@ final class Fence implements Echo.Cluster {
 
     @Override
     public boolean hasBarrierStopped(ThreadId thread, long epoch) {
-        return site.view().stableEpoch() >= epoch && !dead.isListedAsStuck(thread);
+        return site.view().stableEpoch() >= epoch && !stuckThreads.contains(thread);
     }
 }

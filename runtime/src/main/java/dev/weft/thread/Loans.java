@@ -329,10 +329,12 @@ final class Loans {
                 goneAt.putIfAbsent(loan.borrower, view.fenceEpoch());
             }
         }
+        // A stuck thread may hold the monitor of an object that was lost with its borrower.
+        long fenced = view.stuck().stream().anyMatch(View.Stuck::hasUnknownMonitors) ? 0 : view.stableEpoch();
         lent.values()
                 .removeIf(loan -> loan.generation != generation(loan.shard)
-                        || view.stableEpoch() >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE));
-        goneAt.values().removeIf(epoch -> view.stableEpoch() >= epoch);
+                        || fenced >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE));
+        goneAt.values().removeIf(epoch -> fenced >= epoch);
         claims.replaceAll((shard, claim) ->
                 claim.generation == generation(shard) ? claim : new Claim(generation(shard), view.fenceEpoch()));
         for (Claim claim : claims.values()) {

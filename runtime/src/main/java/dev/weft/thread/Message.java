@@ -27,7 +27,7 @@ sealed interface Message extends Writable {
                 new Interrupt(
                         ThreadId.read(in), in.varint(), in.varint(), Deps.read(in), Interrupt.Leg.values()[in.u8()]);
             case 3 -> new Raised(in.varint());
-            case 4 -> new Dead(ThreadId.read(in), Dead.Answer.values()[in.u8()], in.string());
+            case 4 -> new Dead(ThreadId.read(in), Dead.Answer.values()[in.u8()], in.count(), in.string());
             case 5 -> new Stopped(ThreadId.read(in), in.bool());
             case 6 -> new Join(in.varint(), ThreadId.read(in), in.bool());
             case 7 -> new Joined(in.varint(), Reply.read(in));
@@ -219,8 +219,8 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** The thread is dead; see {@link Echo}. */
-    record Dead(ThreadId thread, Answer answer, String reason) implements Message {
+    /** The thread is dead; see {@link Echo}, and {@link LostMonitors} for {@code reach}. */
+    record Dead(ThreadId thread, Answer answer, int reach, String reason) implements Message {
         /** When the sender wants {@link Stopped}. The order is part of the wire format. */
         enum Answer {
             NONE,
@@ -232,7 +232,7 @@ sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             thread.write(out.u8(4));
-            out.u8(answer.ordinal()).string(reason);
+            out.u8(answer.ordinal()).varint(reach).string(reason);
         }
     }
 

@@ -7,9 +7,11 @@ import dev.weft.thread.Message.Dead;
 import dev.weft.thread.Message.Stopped;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -18,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * A model of one thread's death, around the product's {@link Echo}. The thread calls, calls back, returns, and enters and
+ * A model of one thread's death, around the product's {@link Echo} and {@link LostMonitors}. The thread calls, calls back, returns, and enters and
  * leaves monitors on other members. Any member may give up on it or crash at any moment, and views, messages and unwinding
  * take any time. Each seed picks one order of all that.
  *
  * <p>Safety: once a live member frees a monitor, no part of the thread runs on any live member, then or later. The same
- * holds once the barrier ends, if the only fault was the crash of a member in mid-call. Liveness:
+ * holds once the barrier frees one that a crashed member had, which it does unless a report lists it. Liveness:
  * when nothing more can happen, no member remembers a dead thread.
  */
 class EchoModelTest {
@@ -37,6 +39,8 @@ class EchoModelTest {
         REPORTS,
         ORIGINS_ANSWER,
         OUTER_FRAMES,
+        LATER_EVICTIONS,
+        UNKNOWN_MONITORS,
         CALLBACK_NOTICE
     }
 
@@ -58,8 +62,7 @@ class EchoModelTest {
 
     @Test
     void eachRuleIsNeeded() {
-        for (Omitted rule :
-                List.of(Omitted.REPORTS, Omitted.ORIGINS_ANSWER, Omitted.OUTER_FRAMES, Omitted.CALLBACK_NOTICE)) {
+        for (Omitted rule : EnumSet.complementOf(EnumSet.of(Omitted.NOTHING))) {
             int seed = 0;
             while (seed < 1_000_000 && new Run(seed, rule).violation() == null) {
                 seed++;
@@ -76,7 +79,10 @@ class EchoModelTest {
 
     private record Call(Kind kind, Footprint footprint) {}
 
-    private record Return() {}
+    /** A stuck thread's entry in a report. */
+    private record Listing(List<Long> monitors, boolean unknown) {}
+
+    private record Return(long monitor) {}
 
     /** As on the real links, a message waits until its receiver has the view that its sender had. */
     private record Letter(int fence, Object message) {}
@@ -84,7 +90,8 @@ class EchoModelTest {
     /** One entry of a member's Java stack. */
     private sealed interface Entry {}
 
-    private record Serving(long caller) implements Entry {}
+    /** The monitor of a method that is not synchronized is 0. */
+    private record Serving(long caller, long monitor) implements Entry {}
 
     private record Calling(Kind kind, long callee, int sizeBefore, int size) implements Entry {}
 
@@ -93,12 +100,20 @@ class EchoModelTest {
     private static final class Part {
         final ArrayDeque<Entry> stack = new ArrayDeque<>();
         Footprint footprint = new Footprint(1);
-        int holds;
+        final List<Long> holds = new ArrayList<>();
         boolean head;
         long afterEpoch;
+        List<Long> monitorsAtDeath = List.of();
 
         @Nullable
         Echo echo;
+
+        @Nullable
+        LostMonitors lostMonitors;
+
+        LostMonitors lostMonitors() {
+            return Objects.requireNonNull(lostMonitors);
+        }
 
         boolean runs() {
             return head || !stack.isEmpty();
@@ -130,25 +145,27 @@ class EchoModelTest {
 
         @Nullable
         String violation() {
-            int faults = 0;
-            boolean soleLoss = false;
             int faultsLeft = random.nextInt(1, 4);
             for (List<Runnable> steps = steps(); !steps.isEmpty() || faultsLeft > 0; steps = steps()) {
                 if (faultsLeft > 0 && (steps.isEmpty() || random.nextInt(15) == 0)) {
                     faultsLeft--;
-                    Member struck = members.get(random.nextInt(MEMBERS));
-                    struck.strike();
-                    soleLoss = faults++ == 0 && struck.crashed && struck.serves();
+                    members.get(random.nextInt(MEMBERS)).strike();
                 } else {
                     steps.get(random.nextInt(steps.size())).run();
                 }
-                if ((freed || (soleLoss && stable > 0))
-                        && anyLive(member -> member.part != null && member.part.runs())) {
+                freed |= members.stream().anyMatch(Member::hasLostAMonitor);
+                if (freed && anyLive(member -> member.part != null && member.part.runs())) {
                     return "a part runs after a monitor was freed";
                 }
             }
             boolean anyDead = anyLive(member -> member.part != null && member.part.echo != null);
             return anyDead ? "a dead thread is never fenced" : null;
+        }
+
+        /** An evicted member's list lasts until its eviction is stable. */
+        private boolean anyListing(Predicate<Listing> test) {
+            return members.stream()
+                    .anyMatch(member -> !member.isFenced() && member.listing != null && test.test(member.listing));
         }
 
         private boolean anyLive(Predicate<Member> test) {
@@ -164,9 +181,11 @@ class EchoModelTest {
                     steps.add(() -> to.receive(link / 10, queue.remove().message));
                 }
             });
-            int next = stable + 1;
-            if (stable < evictedAt.size() && (omitted == Omitted.REPORTS || !anyLive(m -> !m.hasReported(next)))) {
-                steps.add(() -> stable = next);
+            for (int epoch = stable + 1; epoch <= evictedAt.size(); epoch++) {
+                int next = epoch;
+                if (omitted == Omitted.REPORTS || members.stream().allMatch(member -> member.allowsStable(next))) {
+                    steps.add(() -> stable = next);
+                }
             }
             return steps;
         }
@@ -177,14 +196,29 @@ class EchoModelTest {
             private boolean mustReview;
             private int fence;
             private int stableSeen;
+            private boolean listedSeen;
+            private long reported;
+            private @Nullable Listing listing;
             private @Nullable Part part;
 
             Member(long self) {
                 this.self = self;
             }
 
-            boolean serves() {
-                return part != null && part.stack.stream().anyMatch(Serving.class::isInstance);
+            boolean isFenced() {
+                return evictedAt.getOrDefault(self, Integer.MAX_VALUE) <= stable;
+            }
+
+            boolean allowsStable(int epoch) {
+                return reported >= epoch || evictedAt.getOrDefault(self, Integer.MAX_VALUE) <= epoch;
+            }
+
+            boolean hasLostAMonitor() {
+                return isFenced() && part != null && !part.holds.stream().allMatch(this::isListed);
+            }
+
+            private boolean isListed(long monitor) {
+                return anyListing(listed -> listed.unknown || listed.monitors.contains(monitor));
             }
 
             void strike() {
@@ -195,14 +229,35 @@ class EchoModelTest {
                 }
             }
 
-            /** It waits for outer frames with no time limit, so that a cycle of such waits would show. */
-            boolean hasReported(int epoch) {
+            private boolean isUnstopped(Part here) {
+                return here.echo != null
+                        && (here.runs()
+                                || (omitted != Omitted.OUTER_FRAMES
+                                        && here.lostMonitors().awaitsAnswers()));
+            }
+
+            /** It may wait for a thread that has not stopped, or list it at any moment. */
+            private void addReports(List<Runnable> steps) {
                 Part here = part;
-                boolean holdsBack = here != null
-                        && here.echo != null
-                        && here.afterEpoch < epoch
-                        && (here.runs() || (omitted != Omitted.OUTER_FRAMES && here.echo.awaitsOuterFrames()));
-                return fence >= epoch && !holdsBack;
+                if (here == null || !isUnstopped(here)) {
+                    addReport(steps, fence, null);
+                    return;
+                }
+                if (listing == null) {
+                    addReport(steps, here.afterEpoch, null);
+                }
+                boolean unknown = omitted != Omitted.UNKNOWN_MONITORS
+                        && here.lostMonitors().areUnknown();
+                addReport(steps, fence, new Listing(here.monitorsAtDeath, unknown));
+            }
+
+            private void addReport(List<Runnable> steps, long epoch, @Nullable Listing listed) {
+                if (epoch > reported || !Objects.equals(listed, listing)) {
+                    steps.add(() -> {
+                        reported = Math.max(reported, epoch);
+                        listing = listed;
+                    });
+                }
             }
 
             void addSteps(List<Runnable> steps) {
@@ -213,9 +268,10 @@ class EchoModelTest {
                     }
                     return;
                 }
-                if (fence < evictedAt.size() || stableSeen < stable) {
+                if (fence < evictedAt.size() || stableSeen < stable || listedSeen != anyListing(_ -> true)) {
                     steps.add(this::applyView);
                 }
+                addReports(steps);
                 if (here != null && here.echo == null && here.head && movesLeft > 0) {
                     steps.add(() -> move(here));
                 } else if (here != null && here.echo != null && here.runs()) {
@@ -231,11 +287,17 @@ class EchoModelTest {
                 int before = fence;
                 fence = evictedAt.size();
                 stableSeen = stable;
+                listedSeen = anyListing(_ -> true);
                 mustReview = true;
                 if (here != null && here.echo == null) {
                     boolean calleeGone = callees(here).stream().anyMatch(callee -> isGone(callee.member()));
                     if (calleeGone || names(here.footprint, this::isGone)) {
                         die(here, true);
+                        here.afterEpoch = before;
+                    }
+                } else if (here != null && omitted != Omitted.LATER_EVICTIONS) {
+                    boolean wasStopped = !isUnstopped(here);
+                    if (here.lostMonitors().askIfNeeded() && wasStopped) {
                         here.afterEpoch = before;
                     }
                 }
@@ -245,9 +307,10 @@ class EchoModelTest {
                 movesLeft--;
                 long other = (self + random.nextInt(MEMBERS - 1)) % MEMBERS + 1;
                 int choice = random.nextInt(10);
-                if (choice < 3 && here.stack.peek() instanceof Serving(long caller)) {
+                if (choice < 3 && here.stack.peek() instanceof Serving(long caller, long monitor)) {
                     here.stack.pop();
-                    reply(here, caller);
+                    release(here, monitor);
+                    reply(here, caller, 0);
                 } else if (choice < 3 && here.stack.peek() instanceof Block block) {
                     call(here, Kind.EXIT, block.holder);
                 } else if (!isGone(other)) {
@@ -269,13 +332,25 @@ class EchoModelTest {
                 post(callee, new Call(kind, copy));
             }
 
-            private void reply(Part here, long caller) {
+            private long hold(Part here) {
+                here.holds.add(++monitors);
+                here.footprint.push(self, monitors);
+                return monitors;
+            }
+
+            private void release(Part here, long monitor) {
+                if (here.holds.remove(Long.valueOf(monitor))) {
+                    here.footprint.pop(monitor);
+                }
+            }
+
+            private void reply(Part here, long caller, long monitor) {
                 here.head = false;
                 here.footprint.leave(self, here.stack.peek() instanceof Calling call ? call.size : 0);
-                if (here.stack.isEmpty() && here.holds == 0) {
+                if (here.stack.isEmpty() && here.holds.isEmpty()) {
                     part = null;
                 }
-                post(caller, new Return());
+                post(caller, new Return(monitor));
             }
 
             void receive(long from, Object message) {
@@ -285,14 +360,18 @@ class EchoModelTest {
                 }
                 switch (message) {
                     case Call call -> called(from, call);
-                    case Return _ when here != null && here.echo == null -> returned(here);
+                    case Return(long monitor) when here != null && here.echo == null -> returned(here, monitor);
                     case Dead dead when here == null -> Echo.answerAtOnce(this, from, THREAD, dead.answer());
-                    case Dead dead -> {
-                        die(here, false).asked(from, dead.answer());
-                        mustReview |= dead.answer() == Dead.Answer.WHEN_STOPPED_THERE;
+                    case Dead dead
+                    when dead.answer() == Dead.Answer.WHEN_STOPPED_THERE -> {
+                        die(here, false);
+                        here.lostMonitors().asked(from, dead);
+                        mustReview = true;
                     }
+                    case Dead dead -> die(here, false).asked(from, dead.answer());
                     case Stopped stopped
-                    when here != null && here.echo != null -> mustReview |= here.echo.answered(from, stopped);
+                    when here != null && here.echo != null ->
+                        mustReview |= stopped.local() ? here.lostMonitors().answered(from) : here.echo.answered(from);
                     default -> {}
                 }
             }
@@ -306,26 +385,21 @@ class EchoModelTest {
                 here.footprint = call.footprint;
                 here.head = true;
                 switch (call.kind) {
-                    case INVOKE -> here.stack.push(new Serving(from));
-                    case ENTER -> {
-                        here.holds++;
-                        here.footprint.push(self, ++monitors);
-                        reply(here, from);
-                    }
+                    case INVOKE -> here.stack.push(new Serving(from, random.nextBoolean() ? hold(here) : 0));
+                    case ENTER -> reply(here, from, hold(here));
                     case EXIT -> {
-                        here.holds--;
-                        here.footprint.truncate(here.footprint.size() - 1);
-                        reply(here, from);
+                        release(here, here.holds.getLast());
+                        reply(here, from, 0);
                     }
                 }
             }
 
-            private void returned(Part here) {
+            private void returned(Part here, long monitor) {
                 Calling call = (Calling) here.stack.pop();
                 here.head = true;
                 here.footprint.truncate(call.kind == Kind.ENTER ? call.size : call.sizeBefore);
                 if (call.kind == Kind.ENTER) {
-                    here.footprint.push(call.callee, ++monitors);
+                    here.footprint.push(call.callee, monitor);
                     here.stack.push(new Block(call.callee, call.sizeBefore));
                 } else if (call.kind == Kind.EXIT) {
                     here.footprint.truncate(((Block) here.stack.pop()).sizeBefore);
@@ -337,8 +411,11 @@ class EchoModelTest {
                     here.echo = new Echo(this, THREAD, "");
                     here.afterEpoch = fence;
                     here.echo.begin(here.footprint, callees(here));
+                    here.monitorsAtDeath = here.footprint.monitors();
+                    here.lostMonitors = new LostMonitors(this, THREAD, "", here.footprint, callees(here), here.head);
+                    here.lostMonitors.askIfNeeded();
                     mustReview = true;
-                    if (discovered) {
+                    if (discovered && !here.lostMonitors.hasToldOrigin()) {
                         here.echo.tellOrigin();
                     }
                 }
@@ -364,9 +441,9 @@ class EchoModelTest {
 
             private void review(Part here, Echo echo) {
                 mustReview = false;
-                echo.stoppedHere();
-                if (echo.advance(here.holds > 0 && omitted != Omitted.ORIGINS_ANSWER)) {
-                    freed |= here.holds > 0;
+                here.lostMonitors().stoppedHere();
+                if (!isUnstopped(here) && echo.advance(!here.holds.isEmpty() && omitted != Omitted.ORIGINS_ANSWER)) {
+                    freed |= !here.holds.isEmpty();
                     part = null;
                 }
             }
@@ -397,7 +474,7 @@ class EchoModelTest {
 
             @Override
             public boolean hasBarrierStopped(ThreadId thread, long epoch) {
-                return stableSeen >= epoch;
+                return stableSeen >= epoch && !listedSeen;
             }
         }
 

@@ -173,6 +173,41 @@ class CrashTest {
     }
 
     @Test
+    void aLockThatIsLostWithItsNodeWaitsForAHandlerThatIsStuckFurtherOut() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box outer = boxes.get(0);
+        Box called = boxes.get(1);
+        Box arrived = boxes.get(2);
+        Box held = Box.beside(called); // no other node hears of this lock
+        LogicalThread<Long> thread = Weft.start(() -> outer.call(() -> {
+            try {
+                return called.call(() -> held.locked(() -> {
+                    held.add(1);
+                    arrived.add(1);
+                    Thread.sleep(EVENTUALLY);
+                    return 0L;
+                }));
+            } finally {
+                LIBRARY.acquireUninterruptibly();
+            }
+        }));
+        arrived.awaitCount(1);
+        String node = called.node();
+        long killedAt = System.nanoTime();
+        Faults.kill(node);
+        assertFailsInTime(thread, killedAt);
+
+        long calledAt = System.nanoTime();
+        assertFailsInTime(Weft.start(held::count), calledAt);
+        assertThat(arrived.count()).isOne();
+        outer.call(() -> {
+            LIBRARY.release();
+            return true;
+        });
+        assertThat(retrying(held::count)).isZero();
+    }
+
+    @Test
     void aNodeThatReturnsTakesItsShareWithoutFailingAThread() throws Exception {
         List<Box> boxes = Stream.generate(Box::fresh).limit(200).toList();
         String node = boxes.getFirst().node();

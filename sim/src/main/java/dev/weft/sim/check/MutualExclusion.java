@@ -2,6 +2,7 @@ package dev.weft.sim.check;
 
 import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Place;
+import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.world.Timeline;
 import java.util.HashMap;
@@ -9,12 +10,15 @@ import java.util.Map;
 
 /**
  * P1 and P7. A thread that enters a monitor displaces any that has not left it. A displaced thread must not run inside
- * that monitor on a live member (P7), nor be told that it has released it (P1).
+ * any shared call or monitor on a live member (P7), nor be told that it has released that one (P1).
  */
 public final class MutualExclusion implements Observer {
     private final Timeline timeline;
     private final Map<Integer, Step> holders = new HashMap<>();
     private final Map<Step, Step> displacedBy = new HashMap<>();
+
+    /** For each thread, a hold that it had before its death and has lost. */
+    private final Map<Plan, Step> lostHolds = new HashMap<>();
 
     public MutualExclusion(Timeline timeline) {
         this.timeline = timeline;
@@ -25,6 +29,9 @@ public final class MutualExclusion implements Observer {
         Step before = place.isLive() ? holders.put(hold.object, hold) : null;
         if (before != null) {
             displacedBy.put(before, hold);
+            if (!before.regainedWhenDead) {
+                lostHolds.put(before.plan, before);
+            }
         }
     }
 
@@ -36,11 +43,13 @@ public final class MutualExclusion implements Observer {
     @Override
     public void running(Step step, Place place) {
         for (Step outer = step; outer != null && !displacedBy.isEmpty(); outer = outer.parent) {
-            if (displacedBy.containsKey(outer) && place.isLive()) {
+            boolean isShared = outer.locks() || outer.kind == Step.Kind.VISIT;
+            Step lost = displacedBy.containsKey(outer) ? outer : isShared ? lostHolds.get(step.plan) : null;
+            if (lost != null && place.isLive()) {
                 timeline.fail(
                         "P7",
-                        step + " runs on " + place.host() + " after " + displacedBy.get(outer) + " took the monitor of "
-                                + outer);
+                        step + " runs on " + place.host() + " after " + displacedBy.get(lost) + " took the monitor of "
+                                + lost);
             }
         }
     }

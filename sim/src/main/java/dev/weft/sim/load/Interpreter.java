@@ -225,6 +225,7 @@ final class Interpreter {
         threads.pollInHandler();
         if (step.hold != null && step.hold.waiting) {
             step.hold.waiting = false;
+            step.hold.regainedWhenDead = true;
             observer.entered(step.hold, place);
         }
         observer.running(step, place);

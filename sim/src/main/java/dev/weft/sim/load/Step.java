@@ -60,6 +60,9 @@ public final class Step {
     /** On a hold: it has given the monitor up to wait. */
     boolean waiting;
 
+    /** On a hold: its thread died in a wait, and has the monitor again only for the handlers inside it. */
+    public boolean regainedWhenDead;
+
     Step(Plan plan, @Nullable Step parent, Kind kind, int object) {
         this.plan = plan;
         this.parent = parent;

@@ -1,0 +1,103 @@
+package dev.weft.thread;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One member's record of a dead thread, from its {@link Death} until it is fenced. */
+final class DeadThread {
+    /**
+     * "Runs" means in a shared call or monitor on this member, or on one that {@link LostMonitors} awaits.
+     *
+     * <pre>
+     * UNWINDING -> STOPPED     it no longer runs
+     * UNWINDING -> STUCK       it has run for too long
+     * STUCK     -> STOPPED     it no longer runs
+     * STOPPED   -> UNWINDING   an eviction has taken a later member of its chain, so the earlier ones must be asked
+     * STOPPED   -> FENCED      its {@link Echo} says that it has stopped everywhere, or this member is expelled
+     * </pre>
+     */
+    enum State {
+        /** The member's report to the barrier waits for it. */
+        UNWINDING,
+        /** The report lists it, so that its monitors stay locked. */
+        STUCK,
+        STOPPED,
+        /** Its writes are undone and its monitors freed. */
+        FENCED;
+
+        private boolean mayBecome(State next) {
+            return switch (this) {
+                case UNWINDING -> next == STOPPED || next == STUCK;
+                case STUCK -> next == STOPPED;
+                case STOPPED -> next == UNWINDING || next == FENCED;
+                case FENCED -> false;
+            };
+        }
+    }
+
+    final Strand strand;
+    final Death death;
+    final Echo echo;
+    final LostMonitors lostMonitors;
+
+    /** The monitors that the thread held anywhere, as far as this member knows. */
+    final List<Long> monitors;
+
+    /** Shards whose next primaries must open no object until the thread is fenced. */
+    final List<Long> closedShards = new ArrayList<>(0);
+
+    /** While it is unwinding: since when, and the last epoch that the member may report meanwhile. */
+    long unwindingSinceNanos;
+
+    long lastReportableEpoch;
+
+    private State state = State.STOPPED;
+
+    /** Call at the moment of the death, since unwinding takes the footprint apart. It passes the death on. */
+    DeadThread(Strand strand, Death death, Echo.Cluster cluster) {
+        this.strand = strand;
+        this.death = death;
+        monitors = strand.footprint.monitors();
+        List<Echo.Callee> callees = callees(strand);
+        Strand.Outcall call = strand.outcall;
+        boolean entering = call != null && call.enters && call.reply != null;
+        echo = new Echo(cluster, strand.id, death.reason);
+        echo.begin(strand.footprint, callees);
+        lostMonitors =
+                new LostMonitors(cluster, strand.id, death.reason, strand.footprint, callees, strand.head && !entering);
+    }
+
+    /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */
+    static List<Echo.Callee> callees(Strand strand) {
+        List<Echo.Callee> callees = new ArrayList<>(1);
+        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+            if (call.reply == null || call.enters) {
+                callees.add(new Echo.Callee(call.target, call.footprint));
+            }
+        }
+        return callees;
+    }
+
+    State state() {
+        return state;
+    }
+
+    void moveTo(State next) {
+        if (!state.mayBecome(next)) {
+            throw new IllegalStateException("thread " + strand.id + " cannot go from " + state + " to " + next);
+        }
+        state = next;
+    }
+
+    /** A caller that is outside all objects and monitors has only the runtime's frames to leave. A client has mostly such. */
+    boolean runsHere() {
+        return strand.isInside()
+                && (strand.life == null
+                        || strand.frame != null
+                        || strand.filling != null
+                        || strand.anchors.length > 0
+                        || (strand.outcall != null && strand.outcall.enters)
+                        || strand.footprint.size() > 1
+                        || !strand.footprint.monitors().isEmpty());
+    }
+}

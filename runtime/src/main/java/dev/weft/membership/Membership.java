@@ -13,6 +13,11 @@ public interface Membership {
     /** Whether the lease runs now, by the clock. Without it a member runs no application code and answers nothing. */
     boolean leased();
 
+    /** As {@link #leased}, for a caller that has just read the loop's clock. */
+    default boolean leasedAt(long nanos) {
+        return leased();
+    }
+
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
 

@@ -137,7 +137,12 @@ public final class MembershipClient implements Membership {
 
     @Override
     public boolean leased() {
-        return now() < leaseEnd;
+        return leasedAt(loop.nanoTime());
+    }
+
+    @Override
+    public boolean leasedAt(long nanos) {
+        return nanos - origin < leaseEnd;
     }
 
     @Override

@@ -38,6 +38,11 @@ final class Causality {
         }
     }
 
+    /** Whether {@link #beforeCall} would not wait. Under the lock. */
+    boolean mayCallAtOnce(Strand strand, long callee) {
+        return strand.deps.isEmpty() || !canSpareAWait(strand, callee);
+    }
+
     private void awaitIfCheaper(Strand strand, long callee) {
         try (var _ = site.loop.lock()) {
             if (!canSpareAWait(strand, callee)) {
@@ -75,7 +80,7 @@ final class Causality {
     }
 
     boolean isHot(int shard, Ref ref) {
-        return recent.isHot(shard, ref, site.loop.nanoTime());
+        return recent.isHot(shard, ref, site.loop.heldNanos());
     }
 
     /** A step: done once the frame's thread may go on in it. */
@@ -211,7 +216,7 @@ final class Causality {
 
     /** This node has written a record of the object. */
     void wrote(int shard, Ref ref, long stamp) {
-        recent.wrote(shard, ref, stamp, site.loop.nanoTime());
+        recent.wrote(shard, ref, stamp, site.loop.heldNanos());
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.model.StateEdit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A shared object while it is in use, or kept in the heap, on its owner: its body, its monitor and its last save. */
-final class Cell {
+final class Cell extends Monitor {
     /** Fields that a dead thread may have changed without the monitor. */
     record Stain(Cell cell, long fields) {}
 
@@ -99,9 +98,6 @@ final class Cell {
     Strand active;
 
     @Nullable
-    Strand holder;
-
-    @Nullable
     Cell heldBelow;
 
     /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
@@ -126,20 +122,14 @@ final class Cell {
     int unsavedFrames;
     int pausedInUpdates;
 
-    /** The holder was woken by a notify, which must pass on if it dies before releasing. */
-    boolean holderNotified;
-
-    /** The holder had to queue, and left others in the queue. */
-    boolean holderQueued;
-
-    /** This hold's fencing token, or 0 if nobody has asked. */
-    long token;
-
-    /** First come, first served. Not empty only while there is a holder. */
-    final ArrayDeque<Strand> queue = new ArrayDeque<>(0);
+    /** What it counts for among the idle cells, or 0 if it is not one of them; see {@link Cells}. */
+    int idleBytes;
 
     @Nullable
-    LinkedHashSet<Strand> waiters;
+    Cell idleBefore;
+
+    @Nullable
+    Cell idleAfter;
 
     Cell(Ref ref, int shard, int term, @Nullable History history) {
         this.ref = ref;
@@ -341,19 +331,13 @@ final class Cell {
         return union;
     }
 
-    boolean hasWaiters() {
-        return waiters != null && !waiters.isEmpty();
-    }
-
     /** Everyone who runs in the object, holds its monitor or waits for it. */
     List<Strand> occupants() {
-        Set<Strand> occupants = new LinkedHashSet<>(queue);
+        Set<Strand> occupants = new LinkedHashSet<>(queued(Integer.MAX_VALUE));
         for (Frame frame = frames; frame != null; frame = frame.next) {
             occupants.add(frame.strand);
         }
-        if (waiters != null) {
-            occupants.addAll(waiters);
-        }
+        occupants.addAll(waiters(Integer.MAX_VALUE));
         for (Strand strand : new Strand[] {holder, maker, saver}) {
             if (strand != null) {
                 occupants.add(strand);

@@ -1,12 +1,13 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,13 @@ final class Cells {
     private final Consumer<Cell> giveBack;
     private final Map<Ref, Cell> table = new HashMap<>();
 
-    /** Idle cells that may be dropped, oldest first, with their weights. */
-    private final LinkedHashMap<Cell, Integer> idle = new LinkedHashMap<>();
+    /** How many cells of each shard the table has. A call to another node then needs no look in it. */
+    private int[] counts = {};
 
+    /** The ends of the list of idle cells that may be dropped. */
+    private @Nullable Cell oldestIdle;
+
+    private @Nullable Cell newestIdle;
     private long idleBytes;
 
     /** @param giveBack returns a borrowed object that has fallen idle to its primary */
@@ -50,6 +55,11 @@ final class Cells {
         return table.get(ref);
     }
 
+    @Nullable
+    Cell get(int shard, Ref ref) {
+        return shard < counts.length && counts[shard] > 0 ? table.get(ref) : null;
+    }
+
     Collection<Cell> all() {
         return table.values();
     }
@@ -59,7 +69,11 @@ final class Cells {
         History history = stored == null ? null : History.decode(stored, ledger.unsaved);
         Cell cell = new Cell(ref, shard, site.shards().term(shard), history);
         causality.opened(cell);
+        if (shard >= counts.length) {
+            counts = Arrays.copyOf(counts, site.view().shards().count());
+        }
         table.put(ref, cell);
+        counts[shard]++;
         return cell;
     }
 
@@ -121,10 +135,17 @@ final class Cells {
             drop(cell);
             return;
         }
-        idle.put(cell, bytes + OVERHEAD_BYTES);
-        idleBytes += bytes + OVERHEAD_BYTES;
-        while (idleBytes > idleLimitBytes && idle.size() > 1) {
-            drop(idle.firstEntry().getKey());
+        cell.idleBytes = bytes + OVERHEAD_BYTES;
+        idleBytes += cell.idleBytes;
+        cell.idleBefore = newestIdle;
+        if (newestIdle == null) {
+            oldestIdle = cell;
+        } else {
+            newestIdle.idleAfter = cell;
+        }
+        newestIdle = cell;
+        while (idleBytes > idleLimitBytes && oldestIdle != cell) {
+            drop(Objects.requireNonNull(oldestIdle));
         }
     }
 
@@ -151,7 +172,7 @@ final class Cells {
 
     /** Makes room for a new cell of the object, though this one may still be in use. */
     void forget(Cell cell) {
-        table.remove(cell.ref);
+        remove(cell);
     }
 
     /**
@@ -171,13 +192,32 @@ final class Cells {
     private boolean drop(Cell cell) {
         forgetIdle(cell);
         cell.discarded = true;
-        return table.remove(cell.ref, cell);
+        return remove(cell);
+    }
+
+    private boolean remove(Cell cell) {
+        boolean removed = table.remove(cell.ref, cell);
+        counts[cell.shard] -= removed ? 1 : 0;
+        return removed;
     }
 
     private void forgetIdle(Cell cell) {
-        Integer weight = idle.isEmpty() ? null : idle.remove(cell);
-        if (weight != null) {
-            idleBytes -= weight;
+        if (cell.idleBytes == 0) {
+            return;
         }
+        idleBytes -= cell.idleBytes;
+        cell.idleBytes = 0;
+        if (cell.idleBefore == null) {
+            oldestIdle = cell.idleAfter;
+        } else {
+            cell.idleBefore.idleAfter = cell.idleAfter;
+        }
+        if (cell.idleAfter == null) {
+            newestIdle = cell.idleBefore;
+        } else {
+            cell.idleAfter.idleBefore = cell.idleBefore;
+        }
+        cell.idleBefore = null;
+        cell.idleAfter = null;
     }
 }

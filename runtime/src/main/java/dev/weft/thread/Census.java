@@ -11,7 +11,6 @@ import dev.weft.inspect.Witness;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.Writable;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -130,8 +129,7 @@ public final class Census implements Witness {
         PriorityQueue<Rank> best = new PriorityQueue<>(order);
         Set<Cell> kept = new HashSet<>();
         Consumer<Cell> consider = cell -> {
-            Rank rank = new Rank(
-                    cell, isHeldByDead(cell), cell.queue.size(), waiters(cell).size());
+            Rank rank = new Rank(cell, isHeldByDead(cell), cell.queueLength(), cell.waiterCount());
             if ((best.size() < query.limit() || (!best.isEmpty() && order.compare(rank, best.element()) > 0))
                     && isNamed(cell, query.object())
                     && kept.add(cell)) {
@@ -158,15 +156,16 @@ public final class Census implements Witness {
     }
 
     private static LockState lockState(Cell cell) {
+        Strand first = cell.firstQueued();
         return new LockState(
                 cell.ref.toString(),
                 cell.holder == null ? null : cell.holder.id,
                 isHeldByDead(cell),
-                cell.queue.size(),
-                cell.queue.isEmpty() ? 0 : awaitedMillis(cell.queue.element()),
-                firstIds(cell.queue),
-                waiters(cell).size(),
-                firstIds(waiters(cell)));
+                cell.queueLength(),
+                first == null ? 0 : awaitedMillis(first),
+                ids(cell.queued(LockState.NAMED)),
+                cell.waiterCount(),
+                ids(cell.waiters(LockState.NAMED)));
     }
 
     private static Presence presence(Strand strand, boolean withStack) {
@@ -213,7 +212,7 @@ public final class Census implements Witness {
         } else if (!strand.head || strand.thread == null) {
             return ThreadState.CALLING;
         } else if (strand.awaited != null) {
-            return waiters(strand.awaited).contains(strand) ? ThreadState.WAITING : ThreadState.BLOCKED;
+            return strand.place.isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
         }
         return switch (strand.thread.getState()) {
             case WAITING, TIMED_WAITING -> strand.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;
@@ -243,12 +242,8 @@ public final class Census implements Witness {
         return cell.holder != null && cell.holder.death != null;
     }
 
-    private static Set<Strand> waiters(Cell cell) {
-        return cell.waiters == null ? Set.of() : cell.waiters;
-    }
-
-    private static List<ThreadId> firstIds(Collection<Strand> strands) {
-        return strands.stream().limit(LockState.NAMED).map(strand -> strand.id).toList();
+    private static List<ThreadId> ids(List<Strand> strands) {
+        return strands.stream().map(strand -> strand.id).toList();
     }
 
     private static long awaitedMillis(Strand strand) {

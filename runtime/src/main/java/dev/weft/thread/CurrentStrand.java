@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import dev.weft.loop.Loop;
+import dev.weft.loop.VirtualThreads;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,9 @@ final class CurrentStrand {
     private final CurrentSite current;
     private final ClassLoader loader;
 
+    /** Only for the application's own threads. The scheduler knows the strands of ours, which then need no map. */
     @SuppressWarnings("ThreadLocalUsage") // the simulation runs many runtimes in one JVM
-    private final ThreadLocal<@Nullable Strand> strands = new ThreadLocal<>();
+    private final ThreadLocal<@Nullable Strand> ordinary = new ThreadLocal<>();
 
     CurrentStrand(Loop loop, CurrentSite current, ClassLoader loader) {
         this.loop = loop;
@@ -33,34 +35,36 @@ final class CurrentStrand {
     /** Null if the calling Java thread is no logical thread yet. */
     @Nullable
     Strand get() {
-        return strands.get();
+        Strand strand = VirtualThreads.gateOf(Thread.currentThread()) instanceof Strand own && own.site.loop == loop
+                ? own
+                : ordinary.get();
+        return strand == null || strand.aside ? null : strand;
     }
 
     Thread newThread(Strand strand, Runnable body) {
-        Thread thread = loop.newThread(
-                () -> {
-                    strands.set(strand);
-                    body.run();
-                },
-                strand);
+        Thread thread = loop.newThread(body, strand);
         thread.setContextClassLoader(loader);
         return thread;
     }
 
     /** See {@link Threads#aside}. */
     <T extends @Nullable Object> T aside(Supplier<T> observer) {
-        Strand strand = strands.get();
-        strands.set(null);
+        Strand strand = get();
+        if (strand != null) {
+            strand.aside = true;
+        }
         try {
             return ScopedValue.where(ASIDE, true).call(observer::get);
         } finally {
-            strands.set(strand);
+            if (strand != null) {
+                strand.aside = false;
+            }
         }
     }
 
     /** The calling thread's strand. An ordinary thread that has left its failure behind gets a new one. */
     Strand require() {
-        Strand strand = strands.get();
+        Strand strand = get();
         if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
             step(strand);
             return strand;
@@ -71,7 +75,7 @@ final class CurrentStrand {
         long askedNanos = loop.nanoTime();
         Strand attached = current.await(wiring -> wiring.origin.attach());
         attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
-        strands.set(attached);
+        ordinary.set(attached);
         JavaThreads.attached(Thread.currentThread(), attached);
         return attached;
     }
@@ -112,7 +116,7 @@ final class CurrentStrand {
 
     /** See {@link Threads#poll}. */
     void poll() {
-        Strand strand = strands.get();
+        Strand strand = get();
         if (strand != null) {
             Death death = strand.death;
             if (death == null) {
@@ -135,7 +139,7 @@ final class CurrentStrand {
     }
 
     void pollInHandler() {
-        Strand strand = strands.get();
+        Strand strand = get();
         Death death = strand == null ? null : strand.death;
         if (strand != null && death != null && strand.isInside() && death.skipsHandlers(loop.nanoTime())) {
             throw strand.failure(death);

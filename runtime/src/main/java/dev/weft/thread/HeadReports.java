@@ -98,7 +98,7 @@ final class HeadReports {
             return;
         }
         trail.unreported = true;
-        trail.arrivedNanos = loop.nanoTime();
+        trail.arrivedNanos = loop.heldNanos();
         if (arrivals.isEmpty()) {
             loop.atBatchEnd(setTimers);
         }
@@ -110,7 +110,7 @@ final class HeadReports {
             Trail trail = strand.trail;
             if (trail.unreported && trail.due == null) {
                 long dueNanos = trail.arrivedNanos + (REPORT_AFTER_MILLIS - trail.awayMillis) * Limits.MILLI;
-                trail.due = loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), () -> report(strand));
+                trail.due = loop.schedule(Math.max(0, dueNanos - loop.heldNanos()), () -> report(strand));
             }
         }
         arrivals.clear();
@@ -125,7 +125,7 @@ final class HeadReports {
         }
         if (trail.unreported) {
             trail.unreported = false;
-            trail.awayMillis += (int) ((loop.nanoTime() - trail.arrivedNanos) / Limits.MILLI);
+            trail.awayMillis += (int) ((loop.heldNanos() - trail.arrivedNanos) / Limits.MILLI);
         }
         if (strand.outcall == null || strand.death != null) {
             retract(strand);

@@ -117,12 +117,12 @@ final class HeadRequests {
 
     /** In one process there would be no waiting for the runtime, and a thread that waits on a socket counts as running. */
     private static Thread.State stateOf(Strand strand) {
-        Cell cell = strand.awaited;
-        if (cell != null) {
-            if (cell.waiters == null || !cell.waiters.contains(strand)) {
-                return Thread.State.BLOCKED;
-            }
-            return strand.waitsWithLimit ? Thread.State.TIMED_WAITING : Thread.State.WAITING;
+        if (strand.place != Monitor.Place.NONE) {
+            return switch (strand.place) {
+                case WAITING -> Thread.State.WAITING;
+                case TIMED_WAITING -> Thread.State.TIMED_WAITING;
+                default -> Thread.State.BLOCKED;
+            };
         }
         Thread thread = Objects.requireNonNull(strand.thread);
         if (strand.isBlocked() || strand.waitsOnSocket || !thread.isAlive() || strand.site.loop.isAwaitedBy(thread)) {

@@ -8,22 +8,74 @@ import java.util.stream.LongStream;
 final class Heads {
     private final Site site;
     private final Ledger ledger;
+    private final Causality causality;
     private final SaveNotices notices;
     private final Heartbeats heartbeats;
     private final Interrupts interrupts;
     private final Fence fence;
 
-    Heads(Site site, Ledger ledger, SaveNotices notices, Heartbeats heartbeats, Interrupts interrupts, Fence fence) {
+    Heads(
+            Site site,
+            Ledger ledger,
+            Causality causality,
+            SaveNotices notices,
+            Heartbeats heartbeats,
+            Interrupts interrupts,
+            Fence fence) {
         this.site = site;
         this.ledger = ledger;
+        this.causality = causality;
         this.notices = notices;
         this.heartbeats = heartbeats;
         this.interrupts = interrupts;
         this.fence = fence;
     }
 
-    /** The head leaves this member. */
-    Baggage depart(Strand strand) {
+    /** Whether the strand may {@link #call} that member without {@link #beforeCall}. Under the lock. */
+    boolean mayCallAtOnce(Strand strand, long callee) {
+        return causality.mayCallAtOnce(strand, callee);
+    }
+
+    /** May wait for the strand's saves. Without the lock. */
+    void beforeCall(Strand strand, long callee) {
+        causality.beforeCall(strand, callee);
+    }
+
+    /** Sends the head to the route's owner, and returns the strand's new innermost outcall. */
+    Strand.Outcall call(Route route, byte[] payload) {
+        Strand strand = route.strand;
+        int before = strand.footprint.size();
+        if (!strand.footprint.names(site.self)) {
+            strand.footprint.push(site.self, 0);
+        }
+        Strand.Outcall call = new Strand.Outcall(strand, route.owner, before, route.op == Op.ENTER);
+        strand.outcall = call;
+        strand.deps = ledger.unsavedOf(strand.deps);
+        Baggage baggage = depart(strand);
+        int delay = route.delayMillis();
+        send(
+                strand,
+                route.owner,
+                new Message.Call(
+                        strand.id, strand.depth, delay, strand.footprint, baggage, route.op, route.ref, payload));
+        return call;
+    }
+
+    /** A step: done once the head has gone back to its caller. */
+    boolean answer(Strand strand, long caller, Reply reply) {
+        if (!causality.mayReturn(strand, caller)) {
+            return false;
+        }
+        send(strand, caller, new Message.Return(strand.id, depart(strand), reply));
+        return true;
+    }
+
+    /** Whether a head that comes with this footprint is of a dead thread, and must be turned away. */
+    boolean hasLostMember(Footprint footprint) {
+        return fence.goneFrom(footprint) != 0;
+    }
+
+    private Baggage depart(Strand strand) {
         strand.head = false;
         strand.inherit();
         interrupts.reports.left(strand);
@@ -69,8 +121,7 @@ final class Heads {
         fence.checkAnchors(strand);
     }
 
-    /** Sends the call or return that carries the head. */
-    void send(Strand strand, long to, Message message) {
+    private void send(Strand strand, long to, Message message) {
         site.send(to, message);
         notices.sent(to, strand.deps);
         heartbeats.sent(strand, to);

@@ -59,7 +59,7 @@ final class Heartbeats {
     }
 
     void arrived(Strand strand, int progressMillis) {
-        strand.progress.arrive(progressMillis, activity(strand), site.loop.nanoTime());
+        strand.progress.arrive(progressMillis, activity(strand), site.loop.heldNanos());
     }
 
     /** The head has tried a step, and so may have parked in the runtime or gone on. */
@@ -70,7 +70,7 @@ final class Heartbeats {
     }
 
     private void endStretch(Strand strand) {
-        long now = site.loop.nanoTime();
+        long now = site.loop.heldNanos();
         if (strand.progress.change(activity(strand), now, pulse.thawedNanos(now))) {
             strand.progress.restart();
             report(strand);
@@ -135,7 +135,7 @@ final class Heartbeats {
         if (strand.death != null) {
             return;
         }
-        long now = site.loop.nanoTime();
+        long now = site.loop.heldNanos();
         if (strand.head && isGettingOn(strand, now)) {
             strand.progress.reportedAt(now);
             report(strand);

@@ -1,11 +1,14 @@
 package dev.weft.thread;
 
 import dev.weft.store.Patch;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import dev.weft.wire.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object's last written state, with what it takes to undo the versions that depend on records not known to be saved.
@@ -15,52 +18,90 @@ import java.util.List;
  * bytes.
  *
  * @param recorded stands for the dependencies of all the versions
+ * @param storedBytes the length of the stored value, which begins with this state and ends with these versions, perhaps
+ *     with older ones in between. It is 0 once versions have been undone, since the stored value still has them.
  */
-record History(byte[] state, List<Version> versions, Deps recorded) {
+record History(byte[] state, List<Version> versions, Deps recorded, int storedBytes) {
     /**
      * One write.
      *
      * @param added what it depends on besides what the versions before it do
-     * @param undo turns its state into the one before
+     * @param stored its stored form, which is made once
      */
-    record Version(Deps added, byte[] undo) {}
+    record Version(Deps added, byte[] stored) {
+        /** @param undo turns its state into the one before */
+        static Version of(Deps added, byte[] undo) {
+            Out out = SCRATCH.take();
+            added.writeStored(out);
+            return new Version(added, SCRATCH.finish(out.bytes(undo)));
+        }
+
+        byte[] undo() {
+            In in = new In(stored);
+            Deps.readStored(in);
+            return in.bytes();
+        }
+    }
 
     /** What follows a stored state that has no versions. */
     static final byte[] NO_VERSIONS = new byte[Integer.BYTES];
 
+    private static final Scratch SCRATCH = new Scratch();
+
     static History of(byte[] state) {
-        return new History(state, List.of(), Deps.NONE);
+        return new History(state, List.of(), Deps.NONE, state.length + Integer.BYTES);
     }
 
     /** Keeps only the versions that may be void. */
     static History decode(byte[] stored, Deps.Filter unsaved) {
-        int trailer = new In(stored, stored.length - 4, 4).i32();
-        int length = stored.length - 4 - trailer;
+        int trailer = Bytes.i32(stored, stored.length - Integer.BYTES);
+        int length = stored.length - Integer.BYTES - trailer;
         List<Version> versions = List.of();
         Deps recorded = Deps.NONE;
         for (In in = new In(stored, length, trailer); in.remaining() > 0; ) {
+            int start = in.position();
             Deps added = Deps.readStored(in).filter(unsaved);
-            if (added.isEmpty() && versions.isEmpty()) {
-                in.skip(in.count());
-            } else {
+            in.skip(in.count());
+            if (!added.isEmpty() || !versions.isEmpty()) {
                 versions = versions.isEmpty() ? new ArrayList<>(2) : versions;
-                versions.add(new Version(added, in.bytes()));
+                versions.add(new Version(added, Arrays.copyOfRange(stored, start, in.position())));
                 recorded = recorded.union(added);
             }
         }
-        return new History(Arrays.copyOf(stored, length), versions, recorded);
+        return new History(Arrays.copyOf(stored, length), versions, recorded, stored.length);
     }
 
     byte[] encode() {
-        Out trailer = new Out(4 + 96 * versions.size());
-        for (int i = 0; i < versions.size(); i++) {
-            versions.get(i).added.writeStored(trailer);
-            trailer.bytes(versions.get(i).undo);
+        int trailer = bytesOf(versions);
+        byte[] stored = Arrays.copyOf(state, state.length + trailer + Integer.BYTES);
+        int at = state.length;
+        for (Version version : versions) {
+            System.arraycopy(version.stored, 0, stored, at, version.stored.length);
+            at += version.stored.length;
         }
-        trailer.i32(trailer.size());
-        byte[] stored = Arrays.copyOf(state, state.length + trailer.size());
-        System.arraycopy(trailer.array(), 0, stored, state.length, trailer.size());
+        Bytes.setI32(stored, at, trailer);
         return stored;
+    }
+
+    /**
+     * What turns the stored value into this history's, which {@link #then} has made of the one that is stored. Null if
+     * that takes a search, which is then left to the store.
+     */
+    byte @Nullable [] patchFrom(History stored) {
+        if (stored.storedBytes == 0 || !Patch.lineUp(stored.state, state)) {
+            return null;
+        }
+        int trailer = storedBytes - state.length - Integer.BYTES;
+        Patch patch = new Patch(storedBytes);
+        patch.changeInPlace(stored.state, state);
+        if (!versions.isEmpty()) {
+            byte[] newest = versions.getLast().stored;
+            int kept = trailer - newest.length;
+            patch.keep(stored.storedBytes - Integer.BYTES - kept, kept);
+            patch.add(newest, 0, newest.length);
+        }
+        patch.addI32(trailer);
+        return patch.finish();
     }
 
     /** The history after one more write. Versions that can no longer be void are left out. */
@@ -69,16 +110,17 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
         while (first < versions.size() && !versions.get(first).added.any(unsaved)) {
             first++;
         }
-        if (first == versions.size() && deps.isEmpty()) {
+        int kept = versions.size() - first;
+        if (kept == 0 && deps.isEmpty()) {
             return of(next);
         }
-        byte[] undo = Patch.between(next, state);
-        if (first == versions.size()) {
-            return new History(next, List.of(new Version(deps, undo)), deps);
+        Version newest = Version.of(kept == 0 ? deps : deps.beyond(recorded), Patch.between(next, state));
+        List<Version> all = kept == 0 ? List.of(newest) : new ArrayList<>(kept + 1);
+        if (kept > 0) {
+            all.addAll(versions.subList(first, versions.size()));
+            all.add(newest);
         }
-        List<Version> kept = new ArrayList<>(versions.subList(first, versions.size()));
-        kept.add(new Version(deps.beyond(recorded), undo));
-        return new History(next, kept, deps);
+        return new History(next, all, deps, next.length + bytesOf(all) + Integer.BYTES);
     }
 
     /** The history up to the first version that depends on a lost record. */
@@ -90,8 +132,16 @@ record History(byte[] state, List<Version> versions, Deps recorded) {
         }
         byte[] earlier = state;
         for (int i = versions.size() - 1; i >= firstVoid; i--) {
-            earlier = Patch.apply(earlier, versions.get(i).undo);
+            earlier = Patch.apply(earlier, versions.get(i).undo());
         }
-        return new History(earlier, List.copyOf(versions.subList(0, firstVoid)), kept);
+        return new History(earlier, List.copyOf(versions.subList(0, firstVoid)), kept, 0);
+    }
+
+    private static int bytesOf(List<Version> versions) {
+        int bytes = 0;
+        for (int i = 0; i < versions.size(); i++) {
+            bytes += versions.get(i).stored.length;
+        }
+        return bytes;
     }
 }

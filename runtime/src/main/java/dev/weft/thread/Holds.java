@@ -99,6 +99,19 @@ final class Holds {
         }
     }
 
+    /** A notify in the object's own code needs no route, and without a waiter it changes nothing. */
+    void signal(Strand strand, Ref ref, boolean all) {
+        requireHold(strand, ref);
+        Cell own = strand.innermost(ref);
+        if (own == null || own.holder != strand) {
+            calls.perform(strand, all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
+        } else if (own.hasWaiters()) { // read without the lock, since only a holder can become a waiter
+            strand.await(() -> monitors.signal(own, all));
+        } else {
+            strand.checkAlive();
+        }
+    }
+
     /** Runs an operation for which the strand must hold the monitor. */
     Reply use(Strand strand, Op op, Ref ref, byte[] payload) {
         requireHold(strand, ref);

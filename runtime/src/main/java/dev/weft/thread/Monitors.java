@@ -4,8 +4,8 @@ import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
+import dev.weft.thread.Monitor.Place;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -86,7 +86,7 @@ final class Monitors {
             grant(strand, cell);
         } else if (cell.holder != strand && strand.awaited == null) {
             strand.awaited = cell;
-            cell.queue.add(strand);
+            cell.move(strand, Place.QUEUED);
             meters.contends(strand, cell);
         }
         return cell.holder == strand;
@@ -153,15 +153,11 @@ final class Monitors {
         }
 
         boolean step() {
-            if (cell.waiters == null) {
-                cell.waiters = new LinkedHashSet<>(2);
-            }
             if (!begun) {
                 begun = true;
                 Causality.part(strand, cell);
                 free(strand, cell);
-                cell.waiters.add(strand);
-                strand.waitsWithLimit = nanos > 0;
+                cell.move(strand, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
                 meters.awaits(strand);
                 strand.awaited = cell;
                 if (nanos > 0) {
@@ -171,13 +167,12 @@ final class Monitors {
                     });
                 }
             }
-            if (cell.waiters.contains(strand)) {
+            if (strand.place.isWaiting()) {
                 interrupted = strand.isInterrupted();
                 if (!interrupted && !timedOut) {
                     return false;
                 }
-                cell.waiters.remove(strand);
-                strand.awaited = null;
+                leaveLine(strand);
             }
             if (!take(strand, cell) || !causality.meet(strand, cell)) {
                 return false;
@@ -223,14 +218,11 @@ final class Monitors {
 
     /** Takes a strand that has failed out of line. It has run no code under this hold, so it may give that up at once. */
     private void withdraw(Strand strand, Cell cell) {
-        boolean notified = strand.notified || (cell.holder == strand && cell.holderNotified);
+        boolean notified = strand.place == Place.NOTIFIED || (cell.holder == strand && cell.holderNotified);
         if (cell.holder == strand) {
             free(strand, cell);
-        } else if (cell.waiters == null || !cell.waiters.remove(strand)) {
-            cell.queue.remove(strand);
         }
-        strand.awaited = null;
-        strand.notified = false;
+        leaveLine(strand);
         if (notified) {
             signal(cell, false);
         }
@@ -238,13 +230,11 @@ final class Monitors {
 
     /** Moves one waiter, or all, to the queue. A step that is always done. */
     boolean signal(Cell cell, boolean all) {
-        while (cell.waiters != null && !cell.waiters.isEmpty()) {
-            Strand waiter = cell.waiters.removeFirst();
-            waiter.notified = true;
+        for (Strand waiter = cell.firstWaiter(); waiter != null; waiter = cell.firstWaiter()) {
+            cell.move(waiter, Place.NOTIFIED);
             if (cell.holder == null) {
                 grant(waiter, cell);
             } else {
-                cell.queue.add(waiter);
                 meters.awaits(waiter);
             }
             if (!all) {
@@ -282,8 +272,8 @@ final class Monitors {
         if (cell.holderQueued && strand.contended > 0) {
             strand.contended--;
         }
-        Strand next = cell.queue.poll();
-        cell.holderQueued = !cell.queue.isEmpty();
+        Strand next = cell.firstQueued();
+        cell.holderQueued = cell.queueLength() > 1;
         if (next != null) {
             meters.dequeued(next);
             next.contended += cell.holderQueued ? 1 : 0;
@@ -302,10 +292,16 @@ final class Monitors {
     private void grant(Strand strand, Cell cell) {
         cells.use(cell);
         link(strand, cell);
-        cell.holderNotified = strand.notified;
-        strand.notified = false;
-        strand.awaited = null;
+        cell.holderNotified = strand.place == Place.NOTIFIED;
+        leaveLine(strand);
         strand.wake();
+    }
+
+    private static void leaveLine(Strand strand) {
+        if (strand.awaited != null) {
+            strand.awaited.move(strand, Place.NONE);
+            strand.awaited = null;
+        }
     }
 
     private static void link(Strand strand, Cell cell) {

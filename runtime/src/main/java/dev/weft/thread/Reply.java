@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 record Reply(Kind kind, byte[] payload) implements Writable {
     static final byte[] EMPTY = {};
     static final Reply DONE = new Reply(Kind.DONE, EMPTY);
+    private static final Reply YES = of(Kind.DONE, 1);
+    private static final Reply NO = of(Kind.DONE, 0);
 
     /** The order is part of the wire format. */
     enum Kind {
@@ -40,7 +42,7 @@ record Reply(Kind kind, byte[] payload) implements Writable {
     }
 
     static Reply of(boolean answer) {
-        return of(Kind.DONE, answer ? 1 : 0);
+        return answer ? YES : NO;
     }
 
     long number() {

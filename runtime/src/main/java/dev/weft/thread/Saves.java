@@ -299,6 +299,9 @@ final class Saves {
             byte[] patch = edit != null && isAlone ? edit.patch(History.NO_VERSIONS) : null;
             byte[] next = edit != null ? edit.apply(isAlone) : state;
             History history = next == null ? null : isAlone ? History.of(next) : causality.next(cell, next);
+            if (edit == null && history != null && cell.history != null && !cell.borrowed) {
+                patch = history.patchFrom(cell.history);
+            }
             cell.history = history;
             if (cell.borrowed) {
                 loans.write(cell);

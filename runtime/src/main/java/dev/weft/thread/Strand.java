@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * that a callback runs on top of the call that led to it. Fields are guarded by the loop lock unless they say otherwise.
  */
 final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
-    /** A call to another member that has not returned. As a step, it is done once the head is back here. */
-    final class Outcall implements BooleanSupplier {
+    /** A call to another member that has not returned. */
+    static final class Outcall {
         final long target;
         final @Nullable Outcall outer;
 
@@ -34,21 +34,12 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         @Nullable
         Reply reply;
 
-        /** The thread has taken the reply, alive. */
-        boolean answered;
-
-        Outcall(long target, int footprintBefore, boolean enters) {
+        Outcall(Strand strand, long target, int footprintBefore, boolean enters) {
             this.enters = enters;
             this.target = target;
-            this.outer = outcall;
-            this.footprint = Strand.this.footprint.size();
+            this.outer = strand.outcall;
+            this.footprint = strand.footprint.size();
             this.footprintBefore = footprintBefore;
-        }
-
-        @Override
-        public boolean getAsBoolean() {
-            answered = reply != null;
-            return answered || incoming != null;
         }
     }
 
@@ -120,18 +111,24 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Nullable
     Cell awaited;
 
+    /** Where it stands there, and its neighbours in that line. Only {@link Monitor#move} changes them. */
+    Monitor.Place place = Monitor.Place.NONE;
+
+    @Nullable
+    Strand aheadInLine;
+
+    @Nullable
+    Strand behindInLine;
+
     long awaitingSinceNanos;
 
     /** How long it stood in its latest monitor's queue, until {@link Meters} has counted that for a frame. */
     long queuedNanos;
 
-    /** Whether its latest {@code wait} had a time limit. */
-    boolean waitsWithLimit;
-
     boolean waitsOnSocket;
 
-    /** A notify chose this strand, and it has not yet regained the monitor. */
-    boolean notified;
+    /** Its thread runs an observer's code, which must not see it; see {@link Threads#aside}. Own thread only. */
+    boolean aside;
 
     /** The newest monitor held here; the others follow through {@link Cell#heldBelow}. */
     @Nullable
@@ -203,7 +200,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         this.upcalls = upcalls;
         this.id = id;
         this.footprint = footprint;
-        this.progress = new Progress(site.loop.nanoTime());
+        this.progress = new Progress(site.loop.heldNanos());
     }
 
     /**
@@ -217,9 +214,19 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         parkUntil(step, true);
     }
 
+    /** One try of {@link #await}. After a false one, the thread must {@link #park} and try again. */
+    boolean attempt(BooleanSupplier step) {
+        return tryStep(step, true);
+    }
+
+    void park() {
+        steps = 0;
+        LockSupport.park(this);
+    }
+
     private boolean mayRun() {
         checkAlive();
-        if (site.membership.leased()) {
+        if (site.membership.leasedAt(site.loop.heldNanos())) {
             return frame == null || frame.savesElsewhere > 0 || upcalls.mayResume(frame);
         }
         stall();
@@ -243,8 +250,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     private void parkUntil(BooleanSupplier step, boolean alive) {
         while (!tryStep(step, alive)) {
-            steps = 0;
-            LockSupport.park(this);
+            park();
         }
     }
 

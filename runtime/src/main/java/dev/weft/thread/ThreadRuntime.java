@@ -287,7 +287,8 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void signal(Ref ref, boolean all) {
-        useMonitor(all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
+        Strand strand = strand();
+        Wiring.of(strand).holds.signal(strand, ref, all);
     }
 
     @Override

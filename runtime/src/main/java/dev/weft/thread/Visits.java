@@ -15,7 +15,10 @@ import java.util.stream.Stream;
  * lines, with those of the JDK that the runtime called. Runs under the lock, so the frames and outcalls stay as they are.
  */
 final class Visits {
-    private static final String CALL_OUT = Calls.class.getName() + ".callOut";
+    private static final String PERFORM = Calls.class.getName() + ".perform";
+
+    /** An operation that goes on with this runs here. With anything else, it has left or is about to. */
+    private static final String RUN = Operations.class.getName() + ".run";
 
     private static final String INVOKE = Operations.class.getName() + ".invoke";
 
@@ -72,7 +75,7 @@ final class Visits {
             if (RUNTIME.stream().anyMatch(type::startsWith)) {
                 inApplication = false;
                 invoking |= method.equals(INVOKE);
-                if (method.equals(CALL_OUT) && !outcalls.isEmpty()) {
+                if (previous.equals(PERFORM) && !method.equals(RUN) && !outcalls.isEmpty()) {
                     callOut();
                 } else if (isEntry(method) && !method.equals(previous)) {
                     enter(frames.pop().ref()); // a bridge method shows the same name twice

@@ -58,6 +58,7 @@ final class Wiring implements Upcalls {
     private final Repairs repairs;
     private final Failovers failovers;
     private final Pieces pieces;
+    private final IncomingCalls incoming;
     private boolean ticking;
 
     Wiring(Site site, Application app, TimerClock clock, BiFunction<Strand, Runnable, Thread> javaThreads) {
@@ -113,23 +114,11 @@ final class Wiring implements Upcalls {
                 rollbacks,
                 shardOperations,
                 meters);
-        Heads heads = new Heads(site, ledger, notices, heartbeats, interrupts, fence);
-        calls = new Calls(
-                site,
-                app,
-                meters,
-                strands,
-                cells,
-                loans,
-                ledger,
-                causality,
-                unlocked,
-                operations,
-                heads,
-                pieces,
-                fence,
-                joins,
-                queueReports);
+        Heads heads = new Heads(site, ledger, causality, notices, heartbeats, interrupts, fence);
+        Owners owners = new Owners(site, cells, loans);
+        Frames frames = new Frames(loans, unlocked, meters);
+        incoming = new IncomingCalls(site, app, strands, owners, heads, pieces, operations, joins, queueReports);
+        calls = new Calls(site, app, owners, heads, pieces, frames, operations, incoming);
         holds = new Holds(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(site, app, origin, joins, calls, clock);
@@ -161,8 +150,8 @@ final class Wiring implements Upcalls {
     void receive(long from, Message message) {
         keepTicking();
         switch (message) {
-            case Call call -> calls.called(from, call);
-            case Return returned -> calls.returned(from, returned);
+            case Call call -> incoming.called(from, call);
+            case Return returned -> incoming.returned(from, returned);
             case Message.Piece piece -> pieces.receive(from, piece);
             case Message.PieceTaken _ -> pieces.taken(from);
             case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);

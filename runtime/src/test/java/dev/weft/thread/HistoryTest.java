@@ -3,9 +3,11 @@ package dev.weft.thread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Stamp;
+import dev.weft.store.Patch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,45 @@ class HistoryTest {
         assertThat(History.decode(history.encode(), ALL).versions()).hasSize(1);
         assertThat(History.decode(history.encode(), none).versions()).isEmpty();
         assertThat(history.then(state(), Deps.NONE, none).versions()).isEmpty();
+    }
+
+    /** The stored value may still have versions that a decoded history has left out. */
+    @Test
+    void patchesKeepTheStoredValueEqualToTheHistory() {
+        for (int round = 0; round < 5_000; round++) {
+            long[] saved = {0};
+            Deps.Filter unsaved = (_, stamp) -> Stamp.index(stamp) > saved[0];
+            History history = History.of(state());
+            byte[] stored = history.encode();
+            for (int write = 1; write < 12; write++) {
+                saved[0] = random.nextLong(saved[0], write + 1);
+                history = random.nextBoolean() ? history : History.decode(stored, unsaved);
+                byte[] state = history.state().clone();
+                for (int left = state.length == 0 ? 0 : random.nextInt(4); left > 0; left--) {
+                    state[random.nextInt(state.length)]++;
+                }
+                History next =
+                        history.then(state, Deps.of(0, Stamp.of(1, write)).filter(unsaved), unsaved);
+
+                stored = Patch.apply(stored, Objects.requireNonNull(next.patchFrom(history)));
+
+                assertThat(stored).isEqualTo(next.encode());
+                assertThat(next.without(ALL).state())
+                        .isEqualTo(History.decode(stored, ALL).without(ALL).state());
+                history = next;
+            }
+        }
+    }
+
+    @Test
+    void anUndoneHistoryIsWrittenWhole() {
+        History undone = History.of(new byte[] {1})
+                .then(new byte[] {2}, Deps.of(0, Stamp.of(1, 1)), ALL)
+                .without(ALL);
+
+        assertThat(undone.state()).containsExactly(1);
+        assertThat(undone.then(new byte[] {3}, Deps.NONE, ALL).patchFrom(undone))
+                .isNull();
     }
 
     private byte[] state() {

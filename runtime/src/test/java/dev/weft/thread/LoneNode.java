@@ -12,6 +12,7 @@ import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
+import dev.weft.store.Patch;
 import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -100,7 +101,7 @@ final class LoneNode implements AutoCloseable {
         Membership membership = fake(Membership.class, (name, arguments) -> switch (name) {
             case "self" -> SELF;
             case "view" -> view;
-            case "leased" -> leased;
+            case "leased", "leasedAt" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "report" -> reports.add((Long) arguments[0]);
             default -> true;
@@ -142,8 +143,9 @@ final class LoneNode implements AutoCloseable {
             case "serves" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
-            case "write" -> {
-                stored = (byte[]) arguments[2];
+            case "write", "patch" -> {
+                byte[] given = (byte[]) arguments[2];
+                stored = name.equals("patch") ? Patch.apply(Objects.requireNonNull(stored), given) : given;
                 loop.execute(() -> wiring.ledger.advanced(0));
                 yield Stamp.of(1, ++written);
             }

@@ -1,0 +1,184 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.thread.Message.Call;
+import dev.weft.thread.Message.Return;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes in the calls and returns of other members, and runs each call on its thread's one Java thread here. */
+final class IncomingCalls {
+    /** A call from another member. It is the step that finds the object, and then the one that sends the reply. */
+    private final class Incoming extends Route implements BooleanSupplier {
+        final long caller;
+
+        /** The depth of the call that this one runs on top of. */
+        final int depthBelow;
+
+        @Nullable
+        Reply reply;
+
+        /** The strand still needs its Java thread once the head has left. */
+        boolean keepsThread;
+
+        Incoming(Strand strand, Call call) {
+            super(strand, call.op(), call.ref(), call.delayMillis());
+            caller = strand.caller;
+            depthBelow = strand.depth;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            return reply == null ? takeUp(this) : answer(this, reply);
+        }
+    }
+
+    private final Site site;
+    private final Application app;
+    private final Strands strands;
+    private final Owners owners;
+    private final Heads heads;
+    private final Pieces pieces;
+    private final Operations operations;
+    private final Joins joins;
+    private final QueueReports queueReports;
+
+    IncomingCalls(
+            Site site,
+            Application app,
+            Strands strands,
+            Owners owners,
+            Heads heads,
+            Pieces pieces,
+            Operations operations,
+            Joins joins,
+            QueueReports queueReports) {
+        this.site = site;
+        this.app = app;
+        this.strands = strands;
+        this.owners = owners;
+        this.heads = heads;
+        this.pieces = pieces;
+        this.operations = operations;
+        this.joins = joins;
+        this.queueReports = queueReports;
+    }
+
+    void returned(long from, Return message) {
+        pieces.headArrived(message.thread());
+        Strand strand = strands.get(message.thread());
+        if (strand == null || strand.death != null || strand.outcall == null || strand.outcall.target != from) {
+            return;
+        }
+        strand.outcall.reply = message.reply();
+        if (strand.held != null) {
+            site.willUse(strand.held.ref); // its release probably comes next
+        }
+        heads.arrive(strand, message.baggage(), true);
+    }
+
+    void called(long from, Call call) {
+        pieces.headArrived(call.thread());
+        Strand known = strands.get(call.thread());
+        if ((known != null && known.death != null) || heads.hasLostMember(call.footprint())) {
+            return; // the caller will hear of the same death or eviction
+        }
+        Strand strand = known != null ? known : strands.create(call.thread(), call.footprint());
+        strand.footprint = call.footprint();
+        strand.incoming = call;
+        strand.caller = from;
+        strand.calledNanos = site.loop.heldNanos();
+        site.willUse(call.ref());
+
+        Thread fresh = strand.thread == null ? strands.newThread(strand, () -> visit(strand)) : null;
+        heads.arrive(strand, call.baggage(), false);
+        if (fresh != null) {
+            fresh.start();
+        }
+    }
+
+    /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
+    private void visit(Strand strand) {
+        try {
+            while (serve(strand)) {
+                strand.await(() -> strand.incoming != null);
+            }
+        } catch (ThreadFailedError e) {
+            abandon(strand);
+        }
+    }
+
+    private void abandon(Strand strand) {
+        try (var _ = site.loop.lock()) {
+            strand.incoming = null;
+            strand.thread = null;
+        }
+    }
+
+    /** Runs the incoming call and sends the head back. Returns whether the strand still needs its Java thread. */
+    boolean serve(Strand strand) {
+        Call message = Objects.requireNonNull(strand.incoming);
+        Incoming call = new Incoming(strand, message);
+        strand.depth = message.depth();
+        ThreadContext.Attached attached = app.context().attach(strand.context);
+        Reply reply;
+        try {
+            byte[] payload = pieces.whole(strand, call.op, message.payload());
+            strand.await(call);
+            reply = call.isHere()
+                    ? operations.run(strand, call.op, call, payload)
+                    : Reply.of(Reply.Kind.MOVED, call.owner);
+        } catch (RuntimeException | Error e) {
+            reply = refusal(strand, e);
+        } finally {
+            strand.depth = call.depthBelow;
+            strand.context = attached == null ? Reply.EMPTY : attached.detach();
+        }
+        call.reply = pieces.sendAhead(strand, call.caller, call.op, reply);
+        strand.await(call);
+        return call.keepsThread;
+    }
+
+    private boolean takeUp(Incoming call) {
+        Strand strand = call.strand;
+        if (strand.incoming != null) {
+            strand.incoming = null;
+            queueReports.waited(strand.id, call.sinceNanos - strand.calledNanos);
+        }
+        return owners.find(call);
+    }
+
+    private static Reply refusal(Strand strand, Throwable thrown) {
+        OutOfMemory.inRuntime(thrown);
+        strand.checkAlive();
+        return Reply.of(
+                Reply.Kind.REFUSED, thrown instanceof RefusedError ? "" + thrown.getMessage() : thrown.toString());
+    }
+
+    private boolean answer(Incoming call, Reply reply) {
+        if (!heads.answer(call.strand, call.caller, reply)) {
+            return false;
+        }
+        call.keepsThread = headLeft(call.strand);
+        return true;
+    }
+
+    private boolean headLeft(Strand strand) {
+        strand.footprint.leave(site.self, strand.outcall == null ? 0 : strand.outcall.footprint);
+        if (strand.outcall != null) {
+            return true;
+        }
+        if (strand.pins > 0) {
+            joins.watch(strand);
+            return true;
+        }
+        joins.unwatch(strand);
+        strand.thread = null;
+        if (strand.held == null) {
+            strands.remove(strand);
+        }
+        return false;
+    }
+}

@@ -32,6 +32,7 @@ public final class Demo {
         demo.cancelReachesHead();
         demo.waiterIsWoken();
         demo.crowdLosesNoWrite();
+        demo.timerCleansUp();
         System.out.println("All answers are right.");
     }
 
@@ -91,6 +92,23 @@ public final class Demo {
             planner.join(LIMIT);
         }
         check(facilities.stream().map(Stop::visits).toList().equals(expected), "every counter rose by " + CROWD);
+    }
+
+    private void timerCleansUp() throws Exception {
+        System.out.println("An order is booked once, and a timer cleans up after a thread");
+        Depot depot = Depot.numbered(1);
+        Plan plan = new Plan(1_000, 17, route, true, true, Plan.NO_QUOTE);
+        Order.place(plan, 1).join(LIMIT);
+        Order.place(plan, 1).join(LIMIT);
+        check(depot.free() == Depot.SLOTS - 1, "placed twice, it took one slot");
+
+        LogicalThread<Integer> forgetful = Weft.start(() -> {
+            depot.reserve();
+            return depot.reserved();
+        });
+        check(forgetful.join(LIMIT) == 1, "a thread ended with a slot reserved");
+        depot.awaitNoReservations();
+        check(depot.free() == Depot.SLOTS - 1, "the depot's timer gave the slot back");
     }
 
     private LogicalThread<Integer> startWaitingForQuote(long planId) throws InterruptedException {

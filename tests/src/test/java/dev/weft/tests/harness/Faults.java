@@ -12,6 +12,11 @@ public final class Faults {
         ask("kill", process);
     }
 
+    /** Kills a spawned client. */
+    public static void killClient(String client) {
+        ask("signal", client, "KILL");
+    }
+
     /** Starts a dead node or controller again, and returns once it listens. */
     public static void start(String process) {
         ask("start", process);

@@ -17,6 +17,7 @@
 
   <modules>
     <module>api</module>
+    <module>telemetry</module>
     <module>runtime</module>
     <module>controller</module>
     <module>agent</module>
@@ -40,6 +41,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <netty.version>4.2.21.Final</netty.version>
     <tcnative.version>2.0.85.Final</tcnative.version>
+    <opentelemetry.version>1.68.0</opentelemetry.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- Off: identity comparison, yielding, byte arrays in messages and ordinals on the wire are routine in a runtime.
          The differential programs do on purpose what it warns of. -->

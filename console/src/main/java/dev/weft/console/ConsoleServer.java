@@ -215,7 +215,8 @@ public final class ConsoleServer implements AutoCloseable {
         if (key == null) {
             throw new HttpError(400, "send an Idempotency-Key header, such as a UUID; a retry must send the same one");
         }
-        return gateway().start(key, request.body(), wait(request));
+        return gateway()
+                .start(key, request.body(), request.headers("traceparent", "tracestate", "baggage"), wait(request));
     }
 
     private static Duration wait(Request request) {

@@ -7,9 +7,11 @@ import dev.weft.Weft;
 import dev.weft.claims.Claim;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
+import dev.weft.spi.ContextCarrier;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -61,7 +63,8 @@ final class Gateway implements AutoCloseable {
         }
     }
 
-    Response start(String key, byte[] body, Duration wait) throws InterruptedException {
+    /** The call's thread begins with the context, which is in the form of the W3C's headers. */
+    Response start(String key, byte[] body, Map<String, String> context, Duration wait) throws InterruptedException {
         Claim claim = claim(key);
         Invocation call = Invocation.parse(body, options.app().loader());
         // A retry gets the first call's state, even if that call has deleted the object.
@@ -73,6 +76,7 @@ final class Gateway implements AutoCloseable {
                     429, "this console runs " + MAX_RUNNING + " calls, which is its limit; try again later");
         }
         CompletableFuture<Entry> claimed = new CompletableFuture<>();
+        ContextCarrier.Scope caller = member().attach(context);
         try {
             Weft.start(call.name() + " (" + key + ")", () -> {
                 try {
@@ -88,6 +92,8 @@ final class Gateway implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             room.release();
             throw e;
+        } finally {
+            caller.close();
         }
         Entry entry = awaitClaim(claimed);
         if (!entry.request().equals(call.digest())) {

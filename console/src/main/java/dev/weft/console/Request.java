@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,18 @@ final class Request {
     @Nullable
     String header(String name) {
         return exchange.getRequestHeaders().getFirst(name);
+    }
+
+    /** Those of the headers that were sent. One that was sent several times is a list. */
+    Map<String, String> headers(String... names) {
+        Map<String, String> sent = new HashMap<>();
+        for (String name : names) {
+            List<String> values = exchange.getRequestHeaders().get(name);
+            if (values != null) {
+                sent.put(name, String.join(",", values));
+            }
+        }
+        return sent;
     }
 
     /** Empty if it is not given. */

@@ -1,9 +1,11 @@
 package dev.weft.inprocess;
 
 import dev.weft.TestSession;
+import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.objects.AppCode;
 import dev.weft.rehearsal.Stage;
+import dev.weft.spi.ContextCarrier;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -15,8 +17,9 @@ public final class InProcessSession implements TestSession {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private InProcessSession(AppCode code) {
+        ContextCarrier carrier = Contexts.findCarrier(code.loader());
         loop = CarrierLoop.start(_ -> {}); // it has logged the bug, and a test's JVM is not Weft's to end
-        stage = new Stage(loop, code, failures::inject);
+        stage = new Stage(loop, code, failures::inject, carrier);
         stage.space().install();
     }
 

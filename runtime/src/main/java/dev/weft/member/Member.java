@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.LinuxProcesses;
 import dev.weft.membership.Membership;
@@ -12,6 +13,7 @@ import dev.weft.objects.AppCode;
 import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
+import dev.weft.spi.ContextCarrier;
 import dev.weft.store.LogStore;
 import dev.weft.thread.Census;
 import dev.weft.thread.GuardedThreads;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,7 @@ public final class Member implements AutoCloseable {
 
     private final CarrierLoop loop;
     private final @Nullable LogStore store;
+    private final @Nullable ContextCarrier carrier;
     private final MembershipClient membership;
     private final ThreadRuntime threads;
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
@@ -49,7 +53,13 @@ public final class Member implements AutoCloseable {
     private boolean closed;
 
     private Member(
-            MemberOptions options, CarrierLoop loop, Network network, Address address, @Nullable LogStore store) {
+            MemberOptions options,
+            CarrierLoop loop,
+            Network network,
+            Address address,
+            @Nullable LogStore store,
+            @Nullable ContextCarrier carrier) {
+        this.carrier = carrier;
         this.loop = loop;
         this.store = store;
         AppCode app = options.app();
@@ -61,7 +71,7 @@ public final class Member implements AutoCloseable {
         membership = layers.membership();
         MonitorNames names = new MonitorNames(options.config().credentials().secret());
         threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
-            space = new ObjectSpace(app, GuardedThreads.around(runtime), options.name(), known);
+            space = new ObjectSpace(app, GuardedThreads.around(runtime), options.name(), known, carrier);
             space.install();
             return space.application();
         });
@@ -100,8 +110,9 @@ public final class Member implements AutoCloseable {
                     loader.loadAhead();
                 }
             }
+            ContextCarrier carrier = Contexts.findCarrier(options.app().loader());
             try (var _ = loop.lock()) {
-                return new Member(options, loop, network, address, store);
+                return new Member(options, loop, network, address, store, carrier);
             }
         } catch (IOException e) {
             loop.close();
@@ -129,6 +140,11 @@ public final class Member implements AutoCloseable {
     /** Returns, with the reason, only if the cluster refuses this process for good. */
     public String awaitRefusal() {
         return refusal.join();
+    }
+
+    /** Gives the calling thread, which is in no shared object, that context. Does nothing if the application carries none. */
+    public ContextCarrier.Scope attach(Map<String, String> context) {
+        return carrier == null ? () -> {} : carrier.attach(context);
     }
 
     /** For the tools that read, restore and drain a cluster. */

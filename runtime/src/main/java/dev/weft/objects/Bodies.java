@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
+import dev.weft.context.Contexts;
 import dev.weft.inspect.Metric;
 import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
@@ -14,6 +15,7 @@ import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.Application;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
+import dev.weft.thread.ThreadContext;
 import dev.weft.values.Values;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.JdkLocks;
@@ -72,6 +74,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public ThreadContext context() {
+        return space.contexts == null ? ThreadContext.NONE : space.contexts;
+    }
+
+    @Override
     public void initialise(Ref ref) {
         catalog.typeOf(ref);
     }
@@ -118,7 +125,11 @@ final class Bodies implements Application {
                 return id == TimerCalls.FIRE ? space.timers.serve(frame, in) : Messages.noSuchOperation();
             }
             frame.method = operation.method;
-            Object result = operation.run(frame, messages.arguments(in));
+            @Nullable Object[] arguments = messages.arguments(in);
+            Contexts contexts = space.contexts;
+            Object result = contexts == null
+                    ? operation.run(frame, arguments)
+                    : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
             return reply(frame, result, operation);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);

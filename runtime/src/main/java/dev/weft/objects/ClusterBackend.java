@@ -63,7 +63,9 @@ final class ClusterBackend implements Backend {
     @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         ClassInits.requireNone();
-        Threads.Outcome outcome = threads.start(name, Objects.requireNonNull(task, "task"), encoder);
+        Objects.requireNonNull(task, "task");
+        Callable<V> body = space.contexts == null ? task : space.contexts.inheritedBy(name, task);
+        Threads.Outcome outcome = threads.start(name, body, encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * where its caller expects the saved one.
  */
 public final class KnownClasses {
-    static final KnownClasses NONE = new KnownClasses(null, Set.of(), List.of());
+    public static final KnownClasses NONE = new KnownClasses(null, Set.of(), List.of());
 
     private static final String FILE = "classes";
 

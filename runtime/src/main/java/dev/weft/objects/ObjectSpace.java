@@ -1,7 +1,9 @@
 package dev.weft.objects;
 
+import dev.weft.context.Contexts;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Backends;
+import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
@@ -19,15 +21,25 @@ public final class ObjectSpace implements AutoCloseable {
     final TimerCalls timers;
     final Bodies bodies;
     final KnownClasses knownClasses;
+
+    /** Null unless the application carries context. */
+    final @Nullable Contexts contexts;
+
     private final Backend backend;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
     public ObjectSpace(AppCode code, Threads threads, String nodeName) {
-        this(code, threads, nodeName, KnownClasses.NONE);
+        this(code, threads, nodeName, KnownClasses.NONE, null);
     }
 
-    /** For a node. */
-    public ObjectSpace(AppCode code, Threads threads, String nodeName, KnownClasses knownClasses) {
+    /** For a member. */
+    public ObjectSpace(
+            AppCode code,
+            Threads threads,
+            String nodeName,
+            KnownClasses knownClasses,
+            @Nullable ContextCarrier carrier) {
+        this.contexts = carrier == null ? null : new Contexts(carrier, threads, nodeName);
         this.knownClasses = knownClasses;
         Catalog catalog = new Catalog(code.loader(), id -> new ThreadHandle<>(this, id, null));
         Values values = new ValueCodec(code.loader(), catalog);

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
@@ -50,6 +51,9 @@ public final class SharedType {
 
     final byte[] prefix;
 
+    /** What the firing of its timers is measured as. */
+    final MethodName timerMethod;
+
     /** False if its fields hold only numbers, JDK values and arrays of them. */
     final boolean mayReachItself;
 
@@ -71,6 +75,7 @@ public final class SharedType {
     private SharedType(Class<?> type) {
         this.type = type;
         this.storedName = FormerNames.first(type);
+        this.timerMethod = new MethodName(type.getName(), "(timer)");
         this.prefix = Ref.prefix(storedName);
         Constructor<?> plain = SharedClasses.constructor(type);
         this.callbacks = Callbacks.of(type);

@@ -29,7 +29,7 @@ final class Traces {
     private static final int MAX_STACK_DEPTH = 256;
 
     private static final List<String> RUNTIME =
-            List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.");
+            List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.", "dev.weft.context.");
 
     private static final VarHandle BACKTRACE = field("backtrace", Object.class);
     private static final VarHandle DEPTH = field("depth", int.class);

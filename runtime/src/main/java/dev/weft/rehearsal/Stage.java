@@ -9,9 +9,11 @@ import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.AppCode;
+import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.placement.ShardMap;
 import dev.weft.spi.Backend;
+import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.Threads;
@@ -43,17 +45,18 @@ public final class Stage implements AutoCloseable {
             implements View.Member {}
 
     Stage(Loop loop, AppCode code) {
-        this(loop, code, runtime -> runtime);
+        this(loop, code, runtime -> runtime, null);
     }
 
     /** @param wrapper gives what the application calls in place of the node's runtime */
-    public Stage(Loop loop, AppCode code, Function<ThreadRuntime, Threads> wrapper) {
+    public Stage(Loop loop, AppCode code, Function<ThreadRuntime, Threads> wrapper, @Nullable ContextCarrier carrier) {
         this.loop = loop;
         try (var _ = loop.lock()) {
             Seat nodeSeat = new Seat(NODE.incarnation);
             Seat clientSeat = new Seat(CLIENT.incarnation);
             node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), NAMES, code.loader(), runtime -> {
-                space = new ObjectSpace(code, wrapper.apply((ThreadRuntime) runtime), NODE.name);
+                space = new ObjectSpace(
+                        code, wrapper.apply((ThreadRuntime) runtime), NODE.name, KnownClasses.NONE, carrier);
                 return space.application();
             });
             client = new ThreadRuntime(

@@ -73,7 +73,7 @@ final class Dispatch {
         if (visit == null) {
             target.dropped = true;
         } else {
-            visit.runFor(Errand.waiting());
+            visit.runFor(TaskRun.current().errand.waiting);
         }
         return visit;
     }

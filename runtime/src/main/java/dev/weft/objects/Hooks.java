@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.Barrier;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
+import dev.weft.thread.TaskGroup;
 import dev.weft.thread.Threads;
 import dev.weft.values.constant.ComparedConstants;
 import dev.weft.values.identity.Constants;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.ForkJoinTask;
@@ -366,12 +368,14 @@ public final class Hooks {
 
     /** Before a call that may change the target. The thread may stop inside, so it always looks again. */
     public static @Nullable Object changingByCall(@Nullable Object target) {
+        Workers.changing(target);
         changing(target);
         return target;
     }
 
     /** As {@link #changingByCall}, for a call that changes a map or a set under this key alone. */
     public static @Nullable Object changingKey(@Nullable Object table, @Nullable Object key) {
+        Workers.changing(table);
         admit(table);
         if (Tracking.any) {
             Tracking.changingKey(table, key);
@@ -550,11 +554,13 @@ public final class Hooks {
     }
 
     static void locking() {
+        Workers.locking();
         tell(Threads::locking);
     }
 
     /** Before a private lock is released, or its condition is awaited. */
     public static void checkpoint() {
+        Workers.locking();
         tell(Threads::checkpoint);
     }
 
@@ -581,34 +587,65 @@ public final class Hooks {
     /** At the start of a method that may start a parallel stream or the like. */
     public static void forking() {
         Tasks.anyForks = true;
-        Errand.fork();
+        TaskRun.fork();
     }
 
-    /** Returns what to give to a stream in place of the function. */
+    // Each of the next six returns what to use in place of a function, which has that type.
+
+    /** For a stream. */
     public static @Nullable Object step(Class<?> type, @Nullable Object function) {
-        return Tasks.anyForks && function != null ? Tasks.step(type, function) : function;
+        Object checked = calling(type, function);
+        return Tasks.anyForks && checked != null ? Tasks.step(type, checked) : checked;
     }
 
-    /** Returns what to give to another thread in place of the task. An application's own executor may look into it. */
-    public static @Nullable Object task(@Nullable Object runner, @Nullable Object task) {
-        return Tasks.give(task, runner == null || runner.getClass().getClassLoader() == null);
+    /** For another thread. */
+    public static @Nullable Object task(@Nullable Object runner, Class<?> type, @Nullable Object task) {
+        return Tasks.give(runner, type, task, false);
     }
 
-    /** As {@link #task}, for the task of a new logical thread. */
-    public static @Nullable Object starting(@Nullable Object runner, @Nullable Object task) {
-        return Tasks.giveToNewThread(task);
+    /** For an executor's own queue. */
+    public static @Nullable Object queued(@Nullable Object runner, Class<?> type, @Nullable Object task) {
+        return Tasks.give(runner, type, task, true);
+    }
+
+    /** For a new logical thread. */
+    public static @Nullable Object starting(Class<?> type, @Nullable Object task) {
+        return Tasks.giveToNewThread(type, task);
     }
 
     /** As {@link #task}, for a collection or an array of them. */
-    public static @Nullable Object tasks(@Nullable Object runner, @Nullable Object tasks) {
-        if (tasks instanceof Object[] array) {
-            Arrays.stream(array).forEach(task -> task(runner, task));
-        } else if (tasks instanceof Collection<?> all && !all.stream().allMatch(ForkJoinTask.class::isInstance)) {
-            return all.stream().map(task -> task(runner, task)).toList();
-        } else if (tasks instanceof Collection<?> all) {
-            all.forEach(task -> task(runner, task));
+    public static @Nullable Object tasks(@Nullable Object runner, Class<?> type, @Nullable Object tasks) {
+        Collection<?> all = tasks instanceof Object[] array ? Arrays.asList(array) : (Collection<?>) tasks;
+        if (all != null && !type.isArray() && !all.stream().allMatch(ForkJoinTask.class::isInstance)) {
+            return all.stream().map(task -> task(runner, Callable.class, task)).toList();
+        } else if (all != null) {
+            all.forEach(task -> task(runner, ForkJoinTask.class, task));
         }
         return tasks;
+    }
+
+    /** For a call of it, here or by the JDK. */
+    public static @Nullable Object calling(Class<?> type, @Nullable Object function) {
+        return TaskGroup.anyOpen() && function != null ? Workers.calling(type, function) : function;
+    }
+
+    /** After a lambda, a {@code Runnable} or a {@code Callable} has been made. */
+    public static void made(Object closure) {
+        if (TaskGroup.anyOpen()) {
+            Workers.made(closure);
+        }
+    }
+
+    /** After a concurrent queue has been made. */
+    public static void madeQueue(Object queue) {
+        Workers.madeQueue(queue);
+    }
+
+    /** After a call that may have taken a job from the source. */
+    public static void took(@Nullable Object job, Object source, boolean underLock) {
+        if (TaskGroup.anyOpen() && job != null) {
+            Workers.took(job, source, underLock);
+        }
     }
 
     /** Whether a body has given this task to another thread, so that its method must go through {@link #perform}. */

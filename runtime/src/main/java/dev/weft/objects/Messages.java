@@ -45,7 +45,7 @@ final class Messages {
     /** Reads what follows the ID. */
     @Nullable
     Object[] arguments(In request) {
-        return request.remaining() == 0 ? NO_ARGUMENTS : values.read(request);
+        return request.remaining() == 0 ? NO_ARGUMENTS : Workers.received(values.read(request));
     }
 
     byte[] returned(@Nullable Object value, String what) {

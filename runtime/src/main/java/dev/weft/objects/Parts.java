@@ -430,7 +430,7 @@ final class Parts {
                     frame.reach(claim.fields);
                     return true;
                 }
-                if (Errand.enterIfFor(identity)) {
+                if (TaskRun.enterIfFor(identity)) {
                     return admit(claim, part); // an undoing may have come first
                 }
                 // A running call may have taken it out of the state to hand it over.

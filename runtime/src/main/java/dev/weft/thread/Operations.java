@@ -132,17 +132,11 @@ final class Operations {
     private byte[] invokeInHold(Strand strand, Cell cell, Route route, RemoteHold.Request request) {
         List<TaskGroup> groups;
         try (var _ = site.loop.lock()) {
-            groups = request.groups(cell, strands.get(request.holder()));
+            groups = request.groups(cell, strands, rollbacks.undoing);
         }
-        if (groups == null) {
-            return Reply.EMPTY;
-        }
-        List<TaskGroup> before = TaskGroup.join(groups);
-        try {
-            return invoke(strand, cell, route, request.call());
-        } finally {
-            TaskGroup.join(before);
-        }
+        return groups == null
+                ? Reply.EMPTY
+                : TaskGroup.serve(groups, () -> invoke(strand, cell, route, request.call()));
     }
 
     private byte[] failure(Strand strand, Throwable thrown) {

@@ -1,18 +1,21 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.TaskGroup.Name;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A monitor that a {@code synchronized} block on this member holds on another. The calls of the block's tasks name the
- * hold by its thread and its fencing token, and the owner runs them as part of it. Only this side knows how a hold that
- * the owner no longer has came to end.
+ * A monitor that a {@code synchronized} block on this member holds on another. The calls of the block's tasks, and all
+ * that those calls make in turn, name the hold by its thread and its fencing token. The owner runs them as part of it. Only
+ * this side knows for sure how a hold that the owner no longer has came to end.
  */
 final class RemoteHold {
     private final Calls calls;
@@ -26,9 +29,6 @@ final class RemoteHold {
     /** Whether the newest has the hold's present token. */
     private boolean current;
 
-    /** Which hold a group belongs to. */
-    record Name(Strand holder, long token) {}
-
     RemoteHold(Calls calls, Ref ref, Strand holder) {
         this.calls = calls;
         this.ref = ref;
@@ -36,10 +36,22 @@ final class RemoteHold {
         this.outer = holder.remoteHolds;
     }
 
-    TaskGroup tasks() {
+    /** The groups that a task joins if the calling thread starts it now. The strand is that thread's, if it has one. */
+    static List<TaskGroup> groupsForTask(@Nullable Strand strand, boolean joinsConstructor) {
+        if (ClassInits.isRunning(Thread.currentThread())) {
+            return List.of(); // what a class starts for itself belongs to no hold that happened to load it
+        }
+        List<TaskGroup> groups = TaskGroup.forNewTask(strand, joinsConstructor);
+        for (RemoteHold hold = strand == null ? null : strand.remoteHolds; hold != null; hold = hold.outer) {
+            groups.add(hold.tasks());
+        }
+        return groups;
+    }
+
+    private TaskGroup tasks() {
         if (!current) {
             long token = calls.perform(holder, Op.TOKEN, ref, Reply.EMPTY).number();
-            groups.add(new TaskGroup(ref, new Name(holder, token)));
+            groups.add(new TaskGroup(ref, new Name(holder.id, token, holder), false));
             current = true;
         }
         return groups.getLast();
@@ -49,7 +61,7 @@ final class RemoteHold {
     static void end(Strand strand, Ref ref, TaskGroup.State outcome, boolean leaves) {
         for (RemoteHold hold = strand.remoteHolds; hold != null; hold = hold.outer) {
             if (hold.ref.equals(ref)) {
-                hold.groups.forEach(group -> group.state = outcome);
+                hold.groups.forEach(group -> group.become(outcome));
                 hold.groups.removeIf(group -> group.state != TaskGroup.State.OPEN);
                 hold.current = false;
                 if (leaves) {
@@ -60,40 +72,83 @@ final class RemoteHold {
         }
     }
 
-    /** Makes the call of a task in that group. */
-    static byte[] call(Calls calls, Strand task, TaskGroup group, Name name, Ref target, byte[] request) {
-        Out out = new Out();
-        name.holder.id.write(out);
-        byte[] named = out.varint(name.token).raw(request, 0, request.length).toBytes();
-
-        byte[] reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, named).payload();
+    /** Makes a call for the calling thread, which may be a task of such holds. */
+    static byte[] call(Calls calls, Strand task, Ref target, byte[] request) {
+        List<TaskGroup> groups = TaskGroup.current();
+        List<TaskGroup> named = groups.isEmpty()
+                ? groups
+                : groups.stream()
+                        .filter(group -> group.remote != null && group.state != TaskGroup.State.RELEASED)
+                        .toList();
+        if (named.isEmpty()) {
+            return calls.perform(task, Op.INVOKE, target, request).payload();
+        }
+        byte[] reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, new Request(named, request).toBytes())
+                .payload();
         if (reply.length > 0) {
             return reply;
         }
-        while (group.isOpen()) {
-            task.pause(Limits.MILLI); // the holder is about to hear how its hold ended
+        for (TaskGroup group : named) {
+            if (group.ref.equals(target) && group.isRelayed()) {
+                throw group.refusal();
+            }
+            while (group.ref.equals(target) && group.isOpen()) {
+                task.pause(Limits.MILLI); // the holder is about to hear how its hold ended
+            }
         }
-        return calls.perform(task, Op.INVOKE, target, request).payload();
+        return call(calls, task, target, request);
     }
 
-    /** What {@link #call} sent, on the owner. */
+    /** What {@link #call} sends. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Request(ThreadId holder, long token, byte[] call) {
-        static Request read(byte[] payload) {
-            In in = new In(payload);
-            ThreadId holder = ThreadId.read(in);
-            long token = in.varint();
-            return new Request(holder, token, Arrays.copyOfRange(payload, in.position(), payload.length));
+    record Request(List<TaskGroup> named, byte[] call) {
+        byte[] toBytes() {
+            Out out = new Out().varint(named.size());
+            for (TaskGroup group : named) {
+                Name name = Objects.requireNonNull(group.remote);
+                group.ref.write(out);
+                name.thread().write(out);
+                out.varint(name.token()).varint(group.isUndone() ? 1 : 0);
+            }
+            return out.raw(call, 0, call.length).toBytes();
         }
 
-        /** Under the lock: the groups to run it in. Null if the hold is gone, and may have been undone. */
-        @Nullable
-        List<TaskGroup> groups(Cell cell, @Nullable Strand named) {
-            if (named == null || named.death != null || (cell.holder != named && named.awaited != cell)) {
-                return null;
+        static Request read(byte[] payload) {
+            In in = new In(payload);
+            List<TaskGroup> named = new ArrayList<>();
+            for (int left = in.count(); left > 0; left--) {
+                TaskGroup group = new TaskGroup(Ref.read(in), new Name(ThreadId.read(in), in.varint(), null), false);
+                group.state = in.varint() == 0 ? TaskGroup.State.OPEN : TaskGroup.State.UNDONE;
+                named.add(group);
             }
-            // A holder that is here with another token has released in a wait.
-            return cell.holder == named && cell.token == token ? List.of(TaskGroup.of(cell)) : List.of();
+            return new Request(named, Arrays.copyOfRange(payload, in.position(), payload.length));
+        }
+
+        /** Under the lock, on the thread that runs it: its groups. Null if this object's hold may have been undone. */
+        @Nullable
+        List<TaskGroup> groups(Cell cell, Strands strands, Undoing undoing) {
+            List<TaskGroup> groups = new ArrayList<>(TaskGroup.current());
+            for (TaskGroup group : named) {
+                Name name = Objects.requireNonNull(group.remote);
+                Strand holder = strands.get(name.thread());
+                boolean holds = holder != null && cell.holder == holder;
+                if (!group.ref.equals(cell.ref)) {
+                    groups.removeIf(known -> known.isRelayed() && known.ref.equals(group.ref));
+                    if (groups.stream().noneMatch(known -> known.remote != null && known.ref.equals(group.ref))) {
+                        groups.add(group);
+                    }
+                } else if (undoing.wasUndone(cell, name.token()) || (holder != null && holds && holder.death != null)) {
+                    return null;
+                } else if (holds && cell.token == name.token()) {
+                    groups.remove(cell.tasks);
+                    groups.add(TaskGroup.of(cell));
+                } else if (Stamp.term(name.token()) != cell.term
+                        && !holds
+                        && (holder == null || holder.awaited != cell)) {
+                    return null; // only an earlier owner saw it end, and the holder has not just released it in a wait
+                }
+            }
+            return groups;
         }
     }
 }

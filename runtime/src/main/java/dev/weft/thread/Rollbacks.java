@@ -18,7 +18,7 @@ final class Rollbacks {
     private final Site site;
     private final Cells cells;
     private final Monitors monitors;
-    private final Undoing undoing;
+    final Undoing undoing;
     private final Origin origin;
 
     private final Map<Cell, List<Cell.Stain>> toWipe = new LinkedHashMap<>();
@@ -90,6 +90,7 @@ final class Rollbacks {
     }
 
     private void freeMonitor(Strand strand, Cell cell) {
+        undoing.voiding(cell);
         if (needsUndoing(cell, cell.tasks == null ? cell.heldTouched : Saves.ALL)) {
             Strand janitor = undo(cell, () -> cell.heldTouched, () -> {}, holder -> {
                 if (holder.death == null) { // otherwise it is fenced in its turn

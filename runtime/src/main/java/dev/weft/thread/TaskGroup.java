@@ -1,9 +1,12 @@
 package dev.weft.thread;
 
 import dev.weft.RefusedError;
+import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,22 +24,140 @@ public final class TaskGroup {
         UNDONE
     }
 
+    /** Which hold on another member a group belongs to. {@code holder} is null where a task's call is only relayed. */
+    record Name(ThreadId thread, long token, @Nullable Strand holder) {}
+
     /** It belongs to the Java thread, which may outlive its logical thread. */
-    private static final ThreadLocal<List<TaskGroup>> CURRENT = ThreadLocal.withInitial(List::of);
+    private static final ThreadLocal<Member> MEMBERS = ThreadLocal.withInitial(Member::new);
+
+    private static final SpinLock COUNTING = new SpinLock();
 
     /** Spares a process without such tasks the look-ups. Whoever joins a group sets it. */
     private static boolean any;
 
-    private final Ref ref;
+    /** How many groups that tasks of this process may be in are open. A group is counted before its first task starts. */
+    private static int open;
+
+    final Ref ref;
 
     volatile State state = State.OPEN;
 
     /** Null in the object's own process. */
-    final RemoteHold.@Nullable Name remote;
+    final @Nullable Name remote;
 
-    TaskGroup(Ref ref, RemoteHold.@Nullable Name remote) {
+    /** A constructor is a hold that no task leaves, since it would then wait for the constructor's end. */
+    private final boolean constructs;
+
+    /** One Java thread's groups. */
+    public static final class Member {
+        public List<TaskGroup> groups = List.of();
+
+        public void join(List<TaskGroup> next) {
+            if (!any && !next.isEmpty()) {
+                any = true;
+            }
+            groups = next;
+        }
+
+        public boolean isInOpenHold() {
+            for (int i = 0; i < groups.size(); i++) {
+                if (groups.get(i).state == State.OPEN && !groups.get(i).constructs) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        /** Whether what it writes in this frame of its thread would be saved or undone as its own writes are. */
+        public boolean mayUse(Frame frame) {
+            Cell cell = frame.cell;
+            if (cell == null || cell.holder == frame.strand || cell.maker == frame.strand) {
+                return true;
+            }
+            for (int i = 0; i < groups.size(); i++) {
+                TaskGroup group = groups.get(i);
+                if (group.remote == null && group.state != State.RELEASED && group.ref.equals(cell.ref)) {
+                    return group == frame.group;
+                }
+            }
+            return frame.group == null || frame.group.state == State.RELEASED;
+        }
+
+        /** Leaves the holds that are open, with its frames from this one outwards. What it has written stays theirs. */
+        public void leaveHolds(@Nullable Frame innermost) {
+            groups = groups.stream().filter(group -> !group.mayBeLeft()).toList();
+            for (Frame frame = innermost; frame != null && frame.strand != null; frame = frame.outer) {
+                try (var _ = frame.strand.site.loop.lock()) {
+                    if (frame.group != null && frame.group.mayBeLeft()) {
+                        frame.cell.heldTouched |= frame.touched();
+                        frame.group = null;
+                    }
+                }
+            }
+        }
+    }
+
+    TaskGroup(Ref ref, @Nullable Name remote, boolean constructs) {
         this.ref = ref;
         this.remote = remote;
+        this.constructs = constructs;
+        if (!isRelayed()) {
+            count(1);
+        }
+    }
+
+    private static void count(int change) {
+        try (var _ = COUNTING.lock()) {
+            open += change;
+        }
+    }
+
+    /** For whoever decides how the hold ends. */
+    void become(State outcome) {
+        if (state == State.OPEN && outcome != State.OPEN) {
+            state = outcome;
+            count(-1);
+        }
+    }
+
+    public static boolean anyOpen() {
+        return open != 0;
+    }
+
+    /** False only if the calling thread is in no group. */
+    public static boolean anyJoined() {
+        return any;
+    }
+
+    public static Member member() {
+        return MEMBERS.get();
+    }
+
+    public static List<TaskGroup> constructions(List<TaskGroup> groups) {
+        return groups.stream().filter(group -> group.constructs).toList();
+    }
+
+    /** Whether it came with a call, and lasts here only as long as that does. */
+    boolean isRelayed() {
+        return remote != null && remote.holder() == null;
+    }
+
+    /** Runs a call that has come from a task of those groups. */
+    static byte[] serve(List<TaskGroup> groups, Supplier<byte[]> call) {
+        Member member = member();
+        List<TaskGroup> before = member.groups;
+        member.join(groups);
+        count(1);
+        try {
+            return call.get();
+        } finally {
+            count(-1);
+            member.groups = before;
+        }
+    }
+
+    private boolean mayBeLeft() {
+        return isOpen() && !constructs;
     }
 
     boolean isOpen() {
@@ -49,16 +170,14 @@ public final class TaskGroup {
     }
 
     private boolean hasDeadHolder() {
-        return remote != null && remote.holder().death != null;
+        Strand holder = remote == null ? null : remote.holder();
+        return holder != null && holder.death != null;
     }
 
-    /** The groups that a task joins if the calling thread starts it now. The strand is that thread's, if it has one. */
+    /** The calling thread's groups that a new task inherits, and those of the monitors that it holds here. */
     static List<TaskGroup> forNewTask(@Nullable Strand strand, boolean joinsConstructor) {
-        if (ClassInits.isRunning(Thread.currentThread())) {
-            return List.of(); // what a class starts for itself belongs to no hold that happened to load it
-        }
         List<TaskGroup> groups = new ArrayList<>(current());
-        groups.removeIf(group -> group.state == State.RELEASED);
+        groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
         if (strand != null && (strand.held != null || strand.frame != null)) {
             try (var _ = strand.site.loop.lock()) {
                 for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
@@ -69,32 +188,20 @@ public final class TaskGroup {
                 }
             }
         }
-        for (RemoteHold hold = strand == null ? null : strand.remoteHolds; hold != null; hold = hold.outer) {
-            groups.add(hold.tasks());
-        }
         return groups;
     }
 
     /** Under the lock. */
     static TaskGroup of(Cell cell) {
         if (cell.tasks == null) {
-            cell.tasks = new TaskGroup(cell.ref, null);
+            cell.tasks = new TaskGroup(cell.ref, null, cell.maker != null);
         }
         return cell.tasks;
     }
 
-    /** Makes the calling thread a member of these groups only, and returns those that it was in. */
-    public static List<TaskGroup> join(List<TaskGroup> groups) {
-        if (!any && !groups.isEmpty()) {
-            any = true;
-        }
-        List<TaskGroup> before = CURRENT.get();
-        CURRENT.set(groups);
-        return before;
-    }
-
-    private static List<TaskGroup> current() {
-        return any ? CURRENT.get() : List.of();
+    /** The calling thread's groups. */
+    static List<TaskGroup> current() {
+        return any ? member().groups : List.of();
     }
 
     /** The open group of the cell, if the calling thread is in it. */
@@ -103,23 +210,10 @@ public final class TaskGroup {
         return group != null && current().contains(group) ? group : null;
     }
 
-    /** The calling thread's open group for an object on another member, if it has one. */
-    static @Nullable TaskGroup joinedElsewhere(Ref ref) {
-        if (!any) {
-            return null;
-        }
-        for (TaskGroup group : CURRENT.get()) {
-            if (group.remote != null && group.isOpen() && group.ref.equals(ref)) {
-                return group;
-            }
-        }
-        return null;
-    }
-
     /** Comes before the calling thread uses the object. */
     static void refuseIfUndone(Ref ref) {
         if (any) {
-            for (TaskGroup group : CURRENT.get()) {
+            for (TaskGroup group : current()) {
                 if (group.isUndone() && group.ref.equals(ref)) {
                     throw group.refusal();
                 }
@@ -135,7 +229,7 @@ public final class TaskGroup {
     /** Ends the cell's group, if it has one. Under the lock. */
     static void end(Cell cell, State outcome) {
         if (cell.tasks != null) {
-            cell.tasks.state = outcome;
+            cell.tasks.become(outcome);
             cell.tasks = null;
         }
     }

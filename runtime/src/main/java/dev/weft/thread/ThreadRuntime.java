@@ -170,16 +170,7 @@ public final class ThreadRuntime implements Threads {
         Strand strand = prepareCall(target);
         strand.depth++;
         try {
-            TaskGroup group = TaskGroup.joinedElsewhere(target);
-            return group == null
-                    ? perform(strand, Op.INVOKE, target, request).payload()
-                    : RemoteHold.call(
-                            Wiring.of(strand).calls,
-                            strand,
-                            group,
-                            Objects.requireNonNull(group.remote),
-                            target,
-                            request);
+            return RemoteHold.call(Wiring.of(strand).calls, strand, target, request);
         } finally {
             strand.depth--;
         }
@@ -263,7 +254,7 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public List<TaskGroup> groupsForTask(boolean joinsConstructor) {
-        return TaskGroup.forNewTask(strands.get(), joinsConstructor);
+        return RemoteHold.groupsForTask(strands.get(), joinsConstructor);
     }
 
     @Override
@@ -295,6 +286,12 @@ public final class ThreadRuntime implements Threads {
     public boolean holds(Ref ref) {
         Strand strand = strands.get();
         return strand != null && strand.holder(ref) != 0;
+    }
+
+    @Override
+    public boolean holdsAny() {
+        Strand strand = strands.get();
+        return strand != null && (strand.held != null || strand.remoteHolds != null);
     }
 
     @Override

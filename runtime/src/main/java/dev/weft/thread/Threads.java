@@ -55,6 +55,11 @@ public interface Threads {
 
     boolean holds(Ref ref);
 
+    /** Whether it holds a monitor here, or has taken one in a block here. */
+    default boolean holdsAny() {
+        return false;
+    }
+
     long fencingToken(Ref ref);
 
     /**

@@ -1,6 +1,8 @@
 package dev.weft.thread;
 
+import dev.weft.model.Ref;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -10,6 +12,14 @@ import java.util.function.ToLongFunction;
  * its other changes go too. So does one that may still refer to a part that is replaced. A living holder's fields stay.
  */
 final class Undoing {
+    /** A relayed call that comes later than this many other such holds counts as an ordinary one. */
+    private static final int MOST_REMEMBERED = 10_000;
+
+    private record Hold(Ref ref, long token) {}
+
+    /** The undone holds that had a fencing token, by which a task's call may yet name them. Under the lock. */
+    private final LinkedHashSet<Hold> voided = new LinkedHashSet<>();
+
     private final Site site;
     private final Application app;
     private final Cells cells;
@@ -45,7 +55,10 @@ final class Undoing {
 
     /** For the holder or the constructor's thread, which is the cell's saver and is spared. */
     void undoHold(Strand saver, Cell cell) {
-        cell.holdIsVoid = cell.holder == saver;
+        try (var _ = site.loop.lock()) {
+            cell.holdIsVoid = cell.holder == saver;
+            voiding(cell);
+        }
         restore(saver, cell, Changes::ofHolder);
         try (var _ = site.loop.lock()) {
             stopTasks(cell);
@@ -55,6 +68,17 @@ final class Undoing {
                 cell.holdIsVoid = false;
             }
         }
+    }
+
+    /** Under the lock: the cell's hold will not be released. */
+    void voiding(Cell cell) {
+        if (cell.token != 0 && voided.add(new Hold(cell.ref, cell.token)) && voided.size() > MOST_REMEMBERED) {
+            voided.removeFirst();
+        }
+    }
+
+    boolean wasUndone(Cell cell, long token) {
+        return voided.contains(new Hold(cell.ref, token));
     }
 
     /** For a call whose save was refused. It is the cell's saver, and is spared. */

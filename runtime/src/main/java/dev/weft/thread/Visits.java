@@ -30,7 +30,9 @@ final class Visits {
             "dev.weft.objects.Dispatch.inside");
 
     /** A task has a frame only once it has changed its giver's state. */
-    private static final String TASK = "dev.weft.objects.Errand.run";
+    private static final String TASK = "dev.weft.objects.Tasks.perform";
+
+    private static final String WRAPPER = "dev.weft.objects.TaskWrapper$$";
 
     private static final List<String> RUNTIME = Stream.of(
                     "objects", "thread", "values", "context", "loop", "spi", "cli", "console")
@@ -62,7 +64,8 @@ final class Visits {
 
     private boolean isEntry(String method) {
         Frame next = frames.peek();
-        return next != null && (ENTRIES.contains(method) || (next.visiting && method.equals(TASK)));
+        return next != null
+                && (ENTRIES.contains(method) || (next.visiting && (method.equals(TASK) || method.startsWith(WRAPPER))));
     }
 
     private List<Presence.Visit> cut(StackTraceElement[] stack) {

@@ -30,6 +30,7 @@ final class CallSites {
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || blocks(owner, name)
                 || TaskSites.spawns(in.hierarchy, owner, name)
+                || WorkerSites.callsFunction(in.hierarchy, opcode, owner, name)
                 || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
                 || REFLECTIVE.contains(owner)
                 || IdentitySites.STAND_INS.containsKey(owner);
@@ -42,7 +43,7 @@ final class CallSites {
         if (site.owner.purity.exposes(owner, name, type) && !interruptsItself(site, index, call)) {
             site.expose();
         }
-        TaskSites.weave(site, call);
+        TaskSites.weave(site, index, call);
         if (awaitsCondition(owner, name)) {
             site.hook("checkpoint");
         }

@@ -22,7 +22,6 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,7 +48,6 @@ final class ChangeSites {
     private record InLoop(int last, int source) {}
 
     private final MethodWeaver site;
-    private final IdentityHashMap<Operands.Value, Integer> producers = new IdentityHashMap<>();
     private final Map<Integer, InLoop> inLoops = new HashMap<>();
     private final Map<Integer, List<InLoop>> loopEntries = new HashMap<>();
     private final Map<Integer, List<InLoop>> loopExits = new HashMap<>();
@@ -71,11 +69,9 @@ final class ChangeSites {
     /** Writes the start of the method. */
     ChangeSites(MethodWeaver site, Map<Integer, Integer> tightLoops) {
         this.site = site;
-        for (int i = 0; i < site.listing.size(); i++) {
-            producers.put(site.operands.output(i), i);
-        }
         leaksThis = site.isNamed(Names.CONSTRUCTOR)
-                && producers.keySet().stream().anyMatch(value -> value != null && value.isThis && isGivenAway(value));
+                && site.producers.keySet().stream()
+                        .anyMatch(value -> value != null && value.isThis && isGivenAway(value));
         tightLoops.forEach(this::planLoop);
     }
 
@@ -212,7 +208,7 @@ final class ChangeSites {
     private boolean isNew(int index) {
         Operands.Value target = site.operands.input(index, 0);
         return !target.lost
-                && switch (site.listing.at(producers.getOrDefault(target, -1))) {
+                && switch (site.listing.at(site.producer(index, 0))) {
                     case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, NewObjectInstruction _ -> true;
                     case null, default -> false;
                 };
@@ -285,7 +281,7 @@ final class ChangeSites {
         List<InLoop> stores = new ArrayList<>();
         for (int i = head; i <= end; i++) {
             if (CHANGING.equals(hookOfStore(i)) && !site.isNamed(Names.CONSTRUCTOR)) {
-                int source = producer(i, 0);
+                int source = site.producer(i, 0);
                 InLoop store =
                         new InLoop(site.newLocal(TypeKind.REFERENCE), isInvariant(source, head, end) ? source : -1);
                 site.code.aconst_null().astore(store.last);
@@ -309,10 +305,6 @@ final class ChangeSites {
                         loopExits.computeIfAbsent(exit, _ -> new ArrayList<>()).addAll(stores));
     }
 
-    private int producer(int index, int operand) {
-        return producers.getOrDefault(site.operands.input(index, operand), -1);
-    }
-
     /** Whether the instruction reads the same value in each round: a local, a field of this, or an element of such. */
     private boolean isInvariant(int index, int head, int end) {
         Stream<@Nullable CodeElement> loop = IntStream.rangeClosed(head, end).mapToObj(site.listing::at);
@@ -331,8 +323,8 @@ final class ChangeSites {
                         load.typeKind() == TypeKind.REFERENCE
                                 && loop.noneMatch(other -> other instanceof ArrayStoreInstruction store
                                         && store.typeKind() == load.typeKind())
-                                && isInvariant(producer(index, 0), head, end)
-                                && isInvariant(producer(index, 1), head, end);
+                                && isInvariant(site.producer(index, 0), head, end)
+                                && isInvariant(site.producer(index, 1), head, end);
                     case null, default -> false;
                 };
     }
@@ -345,8 +337,8 @@ final class ChangeSites {
     private void repeat(int index) {
         CodeElement read = site.listing.elements.get(index);
         if (read instanceof ArrayLoadInstruction) {
-            repeat(producer(index, 0));
-            repeat(producer(index, 1));
+            repeat(site.producer(index, 0));
+            repeat(site.producer(index, 1));
             site.hook("elementOrNull");
         } else {
             (read instanceof FieldInstruction ? site.code.aload(0) : site.code).with(read);
@@ -463,7 +455,7 @@ final class ChangeSites {
     private boolean isFreshBuilder(int index) {
         int link = index;
         while (!isNew(link)) {
-            link = producer(link, 0);
+            link = site.producer(link, 0);
             if (!(site.listing.at(link) instanceof InvokeInstruction call
                     && call.owner().name().equalsString("java/lang/StringBuilder")
                     && call.name().equalsString("append"))) {

@@ -9,6 +9,7 @@ import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param woven false for the classes of the JDK and the runtime
  * @param annotated whether it carries {@code @Shared} itself
+ * @param abstractMethods the names of those that it declares
  * @param unwovenMethods the names of its native methods, or of all if the class is not woven
  */
 record ClassInfo(
@@ -29,6 +31,7 @@ record ClassInfo(
         List<String> interfaces,
         List<FieldInfo> fields,
         Set<String> unwovenMethods,
+        Set<String> abstractMethods,
         boolean woven,
         boolean annotated) {
 
@@ -57,7 +60,11 @@ record ClassInfo(
                     field.flags().flagsMask()));
         }
         Set<String> unwovenMethods = new HashSet<>();
+        Set<String> abstractMethods = new HashSet<>();
         for (MethodModel method : model.methods()) {
+            if (method.flags().has(AccessFlag.ABSTRACT)) {
+                abstractMethods.add(method.methodName().stringValue());
+            }
             if (!woven || (method.flags().flagsMask() & ClassFile.ACC_NATIVE) != 0) {
                 unwovenMethods.add(method.methodName().stringValue());
             }
@@ -69,13 +76,14 @@ record ClassInfo(
                 interfaces,
                 fields,
                 Set.copyOf(unwovenMethods),
+                Set.copyOf(abstractMethods),
                 woven,
                 hasAnnotation(model, Shared.class));
     }
 
     /** Stands in for a class that is not there, such as a library's optional dependency. */
     static ClassInfo missing(String name) {
-        return new ClassInfo(name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), false, false);
+        return new ClassInfo(name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), false, false);
     }
 
     static boolean hasAnnotation(AttributedElement element, Class<?> annotation) {

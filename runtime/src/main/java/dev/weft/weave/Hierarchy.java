@@ -253,6 +253,18 @@ final class Hierarchy implements ClassHierarchyResolver {
                         && parents(info(name)).stream().anyMatch(parent -> isSubtype(parent, ancestor)));
     }
 
+    /** Whether a lambda can have this interface, and the method is then the lambda's body. */
+    boolean isFunction(String name, String method) {
+        return info(name).isInterface() && abstractMethods(name).equals(Set.of(method));
+    }
+
+    private Set<String> abstractMethods(String name) {
+        Set<String> methods = new HashSet<>(info(name).abstractMethods());
+        info(name).interfaces().forEach(parent -> methods.addAll(abstractMethods(parent)));
+        methods.removeAll(Set.of("equals", "hashCode", "toString"));
+        return methods;
+    }
+
     /** The class or a supertype, if it has a method of this name whose code the weaver does not see. */
     @Nullable
     String unwovenOwner(String owner, String method) {

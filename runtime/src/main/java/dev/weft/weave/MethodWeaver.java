@@ -25,11 +25,13 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,9 @@ final class MethodWeaver {
     /** The local that says whether this run of the method has exposed its thread. */
     private final int exposedSlot;
 
+    /** For each value on the stack, the instruction that gives it. */
+    final IdentityHashMap<Operands.Value, Integer> producers = new IdentityHashMap<>();
+
     private int nextSlot;
 
     private MethodWeaver(WovenClass owner, MethodModel method, Listing listing, CodeBuilder code) {
@@ -69,6 +74,9 @@ final class MethodWeaver {
         this.nextSlot = ((CodeAttribute) original).maxLocals();
         this.exposedSlot = newLocal(TypeKind.INT);
         this.initialised = !isNamed(Names.CONSTRUCTOR);
+        for (int i = 0; i < listing.size(); i++) {
+            producers.put(operands.output(i), i);
+        }
     }
 
     static void weave(WovenClass owner, ClassBuilder builder, MethodModel method, Listing listing) {
@@ -127,6 +135,7 @@ final class MethodWeaver {
         MonitorSites monitors = new MonitorSites(this);
         monitors.begin();
         SignalSites signals = new SignalSites(this);
+        WorkerSites workers = new WorkerSites(this);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
             if (loops.containsKey(i)) {
@@ -142,6 +151,7 @@ final class MethodWeaver {
             }
             signals.before(i);
             changes.before(i);
+            workers.before(i);
             updates.before(i);
             guards.before(i);
             if (!monitors.weave(i)) {
@@ -150,6 +160,7 @@ final class MethodWeaver {
             guards.after(i);
             updates.after(i);
             changes.after(i);
+            workers.after(i);
         }
         monitors.end();
         if (initialiser != null) {
@@ -217,6 +228,23 @@ final class MethodWeaver {
 
     void hook(String name) {
         Names.hook(code, name);
+    }
+
+    /** A class file from before Java 5 has no constants for classes. */
+    CodeBuilder loadClass(ClassDesc type) {
+        if (owner.model.majorVersion() >= ClassFile.JAVA_5_VERSION) {
+            return code.loadConstant(type);
+        }
+        return code.loadConstant(Names.dotted(type.isArray() ? type.descriptorString() : Names.of(type)))
+                .invokestatic(
+                        ConstantDescs.CD_Class,
+                        "forName",
+                        MethodTypeDesc.of(ConstantDescs.CD_Class, ConstantDescs.CD_String));
+    }
+
+    /** The instruction that gives another one of its operands, or -1 if that is not known. */
+    int producer(int instruction, int slot) {
+        return producers.getOrDefault(operands.input(instruction, slot), -1);
     }
 
     void expose() {

@@ -1,6 +1,5 @@
 package dev.weft.weave;
 
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -14,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,7 +35,9 @@ final class TaskSites {
     private static final Set<String> SPAWNERS = Names.words("""
             java/lang/Thread java/lang/Thread$Builder java/util/Timer java/util/concurrent/Executor
             java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
-            dev/weft/Weft""");
+            java/util/concurrent/StructuredTaskScope dev/weft/Weft""");
+
+    private static final Set<String> TAKE_THE_RUNNER = Names.words("task queued tasks");
 
     private TaskSites() {}
 
@@ -66,7 +68,7 @@ final class TaskSites {
     }
 
     /** Writes what goes before the call. */
-    static void weave(MethodWeaver site, InvokeInstruction call) {
+    static void weave(MethodWeaver site, int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         MethodTypeDesc type = call.typeSymbol();
@@ -76,21 +78,22 @@ final class TaskSites {
             if (type.parameterCount() == 0 && call.opcode() != Opcode.INVOKESTATIC) {
                 // A thread or a ForkJoinTask, which is its own task.
                 site.code.dup().dup();
+                site.loadClass(ConstantDescs.CD_Object).swap();
                 site.hook("task");
                 site.code.pop();
             }
         }
         if (spawns || takesTask(owner, name)) {
-            wrapArguments(site, call, parameter -> hookForTask(call, parameter));
-        } else if ((owner.startsWith("java/util/stream/") || forks(call))
-                && !site.isNamed(Names.INITIALISER)
-                && site.owner.model.majorVersion() >= ClassFile.JAVA_5_VERSION) {
-            wrapArguments(site, call, parameter -> isFunction(parameter) ? "step" : null);
+            wrapArguments(site, call, i -> hookForTask(call, type.parameterType(i)));
+        } else if ((owner.startsWith("java/util/stream/") || forks(call)) && !site.isNamed(Names.INITIALISER)) {
+            wrapArguments(site, call, i -> isFunction(type.parameterType(i)) ? "step" : null);
+        } else if (WorkerSites.callsArguments(site, call)) {
+            wrapArguments(site, call, i -> WorkerSites.mayBeForeign(site, index, call, i) ? "calling" : null);
         }
     }
 
     private static boolean takesTask(String owner, String name) {
-        return keepsCallbacks(owner)
+        return keepsCallbacks(owner, name)
                 || (owner.equals("java/util/concurrent/Executors") && name.equals("callable"))
                 || (owner.equals("java/util/concurrent/ForkJoinTask") && name.startsWith("adapt"))
                 || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
@@ -98,8 +101,9 @@ final class TaskSites {
     }
 
     /** Whether it keeps callbacks for other threads to run. */
-    private static boolean keepsCallbacks(String owner) {
-        return owner.equals("java/util/concurrent/SubmissionPublisher")
+    private static boolean keepsCallbacks(String owner, String name) {
+        return (owner.equals("java/util/stream/Gatherers") && name.equals("mapConcurrent"))
+                || owner.equals("java/util/concurrent/SubmissionPublisher")
                 || owner.equals("java/util/concurrent/CompletableFuture")
                 || owner.equals("java/util/concurrent/CompletionStage");
     }
@@ -109,35 +113,37 @@ final class TaskSites {
     }
 
     private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {
-        if (TASKS.contains(parameter)
-                || (CALLBACKS.contains(parameter) && keepsCallbacks(call.owner().asInternalName()))) {
-            return call.owner().name().equalsString("dev/weft/Weft") ? "starting" : "task";
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        if (TASKS.contains(parameter) || (CALLBACKS.contains(parameter) && keepsCallbacks(owner, name))) {
+            return owner.equals("dev/weft/Weft") ? "starting" : name.equals("execute") ? "queued" : "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();
-        return many && call.name().stringValue().startsWith("invoke") ? "tasks" : null;
+        return many && name.startsWith("invoke") ? "tasks" : null;
     }
 
-    /** Passes each argument for which there is a hook through it. */
-    private static void wrapArguments(
-            MethodWeaver site, InvokeInstruction call, Function<ClassDesc, @Nullable String> hooks) {
+    /** Passes each argument for whose index there is a hook through it. */
+    private static void wrapArguments(MethodWeaver site, InvokeInstruction call, IntFunction<@Nullable String> hooks) {
         MethodTypeDesc type = call.typeSymbol();
-        if (IntStream.range(0, type.parameterCount()).allMatch(i -> hooks.apply(type.parameterType(i)) == null)) {
+        if (IntStream.range(0, type.parameterCount()).allMatch(i -> hooks.apply(i) == null)) {
             return;
         }
         int[] slots = site.storeArguments(type);
         for (int i = 0; i < slots.length; i++) {
-            String hook = hooks.apply(type.parameterType(i));
+            String hook = hooks.apply(i);
             if (hook == null) {
                 continue;
             }
-            if (hook.equals("step")) {
-                site.code.loadConstant(type.parameterType(i));
-            } else if (call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR)) {
-                site.code.aconst_null();
-            } else {
-                site.code.dup();
+            if (TAKE_THE_RUNNER.contains(hook)) {
+                boolean hasNone =
+                        call.opcode() == Opcode.INVOKESTATIC || call.name().equalsString(Names.CONSTRUCTOR);
+                if (hasNone) {
+                    site.code.aconst_null();
+                } else {
+                    site.code.dup();
+                }
             }
-            site.code.aload(slots[i]);
+            site.loadClass(type.parameterType(i)).aload(slots[i]);
             site.hook(hook);
             site.code.checkcast(type.parameterType(i)).astore(slots[i]);
         }

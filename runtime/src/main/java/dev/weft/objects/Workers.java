@@ -1,0 +1,105 @@
+package dev.weft.objects;
+
+import dev.weft.thread.Frame;
+import dev.weft.thread.TaskGroup;
+import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.util.Arrays;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps other threads' work out of a hold when one of the hold's tasks is a worker that does it for them. The argument is in
+ * {@code docs/internals/unlocked-writes.md}.
+ *
+ * <p>Invariant: a task calls no closure as part of a hold unless it is the task's {@link OwnCode}, and takes nothing from a
+ * queue as part of a hold unless only that hold has filled the queue.
+ */
+final class Workers {
+    /** The concurrent queues that a holder has made, and that no other thread has changed, with {@link Errand#holder}. */
+    private static final WeakIdentityMap<Long> OWN_QUEUES = new WeakIdentityMap<>();
+
+    /** Set before the first such queue can reach another thread. */
+    private static boolean anyOwnQueue;
+
+    private Workers() {}
+
+    /** Returns what to call in place of the function, which has that interface. */
+    static Object calling(Class<?> type, Object function) {
+        if (!OwnCode.isClosure(function)) {
+            return function;
+        }
+        TaskRun run = TaskRun.current();
+        return run.mayServe() && !run.ownCode().has(function)
+                ? TaskWrapper.of(type, function, run.errand.outsideHolds())
+                : function;
+    }
+
+    /** Whether the calling thread is a worker that hands another thread's closure on. */
+    static boolean forwards(Object task) {
+        TaskRun run = TaskRun.current();
+        return run.mayServe()
+                && !((!OwnCode.isClosure(task) || run.ownCode().has(task))
+                        && run.ownCode().hasAllIn(task));
+    }
+
+    static void made(Object closure) {
+        TaskRun run = TaskRun.current();
+        if (run.mayServe()) {
+            run.ownCode().add(closure);
+        }
+    }
+
+    /** A call's arguments are copies, which the caller has chosen. */
+    static @Nullable Object[] received(@Nullable Object[] arguments) {
+        if (TaskGroup.anyOpen()) {
+            Arrays.stream(arguments).filter(OwnCode::isClosure).forEach(Workers::made);
+        }
+        return arguments;
+    }
+
+    static void locking() {
+        if (TaskGroup.anyOpen() && TaskRun.current().mayServe()) {
+            TaskRun.current().ownCode().locking();
+        }
+    }
+
+    static void madeQueue(Object queue) {
+        ObjectSpace space = ObjectSpace.installed();
+        if (space != null && (space.threads.holdsAny() || TaskRun.current().mayServe())) {
+            anyOwnQueue = true;
+            OWN_QUEUES.put(queue, TaskRun.current().holder());
+        }
+    }
+
+    /** Comes before a call that changes the target. */
+    static void changing(@Nullable Object target) {
+        if (anyOwnQueue && target instanceof Queue && JdkTypes.isConcurrent(target.getClass())) {
+            Long holder = OWN_QUEUES.get(target);
+            if (holder != null && holder != TaskRun.current().holder()) {
+                OWN_QUEUES.remove(target);
+            }
+        }
+    }
+
+    /** A job in a part is no loss, since an undoing puts it back. */
+    static void took(Object job, Object source, boolean underLock) {
+        TaskRun run = TaskRun.current();
+        if (!run.mayServe() || !(underLock || JdkTypes.isConcurrent(source.getClass()))) {
+            return;
+        }
+        Long holder = OWN_QUEUES.get(source);
+        if (holder != null && holder == run.holder()) {
+            run.ownCode().add(job);
+        } else if (!isPart(source)) {
+            run.leaveHolds();
+        }
+    }
+
+    /** A body's parts have no claims until its code has reached something outside it. */
+    private static boolean isPart(Object source) {
+        Frame frame = ObjectSpace.frame();
+        Identity body = frame == null ? null : Bodies.identityIn(frame);
+        return Parts.isClaimed(source) || (body != null && body.type.hasParts && body.owner == null);
+    }
+}

@@ -36,7 +36,10 @@ final class Scheduler {
 
     private static final long SLOW_TURN_NANOS = 500_000;
     private static final int OWED_PER_TURN = 3;
-    private static final long MOST_OWED_NANOS = 10_000_000;
+    private static final long AMPLE_OWED_NANOS = 10_000_000;
+
+    /** Up to this, threads get as long as the turn took. Otherwise arrivals alone could fill a starved carrier's time. */
+    private static final long MOST_OWED_NANOS = 50_000_000;
 
     /** So that urgent threads cannot starve the rest. */
     private static final int MOST_URGENT_IN_A_ROW = 4;
@@ -296,7 +299,9 @@ final class Scheduler {
         long start = System.nanoTime();
         loopTurn.run();
         long took = System.nanoTime() - start;
-        return took < SLOW_TURN_NANOS ? 0 : Math.min(OWED_PER_TURN * took, MOST_OWED_NANOS);
+        return took < SLOW_TURN_NANOS
+                ? 0
+                : Math.min(OWED_PER_TURN * took, Math.clamp(took, AMPLE_OWED_NANOS, MOST_OWED_NANOS));
     }
 
     private void help(Carrier carrier) {

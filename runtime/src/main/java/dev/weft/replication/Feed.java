@@ -59,6 +59,11 @@ final class Feed {
     /** The leader's stamp when this copy had been sent everything. */
     private long syncedAt;
 
+    /** The newest record of the flush that is being timed, or 0; and when that began. */
+    private long timedStamp;
+
+    private long timedAtNanos;
+
     /** The lineup that its node has yet to store, or 0. */
     private int lineupOwed;
 
@@ -104,6 +109,7 @@ final class Feed {
 
     private void probe() {
         state = State.PROBING;
+        timedStamp = 0;
         session = site.newSession();
         lane = peer.live();
         Out body = new Out().i64(replica.stamp()).i64(replica.cuts().lastWrite(replica.stamp()));
@@ -143,6 +149,11 @@ final class Feed {
             return;
         }
         acked = Math.max(acked, stamp);
+        if (timedStamp != 0 && stamp >= timedStamp) {
+            timedStamp = 0;
+            long now = site.loop.nanoTime();
+            peer.speed().took(now - timedAtNanos, now);
+        }
         if (state == State.LIVE && lane != peer.live() && stamp >= syncedAt && replayLive(stamp)) {
             lane = peer.live();
         }
@@ -204,7 +215,16 @@ final class Feed {
     void flush() {
         if (state == State.LIVE && acked < replica.stamp()) {
             lane.askForSync();
+            if (timedStamp == 0 && caughtUp()) {
+                timedStamp = replica.stamp();
+                timedAtNanos = site.loop.nanoTime();
+            }
         }
+    }
+
+    /** How long a flush would probably take. */
+    long expectedNanos(long now) {
+        return Math.max(peer.speed().recalledNanos(now), timedStamp == 0 ? 0 : now - timedAtNanos);
     }
 
     /**

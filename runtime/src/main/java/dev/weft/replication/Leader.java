@@ -337,15 +337,21 @@ final class Leader implements Flusher.Copies {
         }
     }
 
-    /** The backup that makes a save together with this copy. Null if none does, as while the voters change. */
+    /** The faster backup that makes a save together with this copy. Null if none does, as while the voters change. */
     private @Nullable Feed firstBackup() {
         Feed first = null;
-        for (int i = feeds.size() - 1; i >= 0; i--) {
+        long now = site.loop.nanoTime();
+        for (int i = 0; i < feeds.size(); i++) {
             Feed feed = feeds.get(i);
             if (feed.owesLineup() || moveFloor != NOT_YET) {
                 return null;
             }
-            first = feed.caughtUp() && entry.voters().contains(feed.node) ? feed : first;
+            if (feed.caughtUp()
+                    && entry.voters().contains(feed.node)
+                    && (first == null
+                            || BackupSpeed.isClearlyLess(feed.expectedNanos(now), first.expectedNanos(now)))) {
+                first = feed;
+            }
         }
         return entry.voters().size() > 1 ? first : null;
     }

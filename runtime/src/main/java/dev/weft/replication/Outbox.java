@@ -19,7 +19,7 @@ import java.util.List;
  * {@link #LAZY_NANOS}. All else leaves at the end of the loop's batch.
  */
 final class Outbox {
-    private static final long LAZY_NANOS = 100_000_000;
+    private static final long LAZY_NANOS = 200_000_000;
 
     /** A larger message goes at once, so that the receiver never works on one for long, nor lags by more. */
     private static final int MESSAGE_BYTES = 32 << 10;
@@ -38,7 +38,7 @@ final class Outbox {
     private boolean timerSet;
 
     /** The two ways to another node. */
-    record Peer(long incarnation, Batch live, Batch bulk) {}
+    record Peer(long incarnation, Batch live, Batch bulk, BackupSpeed speed) {}
 
     Outbox(Loop loop, Links links, Membership membership) {
         this.loop = loop;
@@ -49,7 +49,11 @@ final class Outbox {
     Peer peer(long incarnation) {
         Peer peer = peers.get(incarnation);
         if (peer == null) {
-            peer = new Peer(incarnation, new Batch(incarnation, Lane.REPLICATION), new Batch(incarnation, Lane.BULK));
+            peer = new Peer(
+                    incarnation,
+                    new Batch(incarnation, Lane.REPLICATION),
+                    new Batch(incarnation, Lane.BULK),
+                    new BackupSpeed());
             peers.put(incarnation, peer);
         }
         return peer;

@@ -95,6 +95,19 @@ class FlushTest {
         }
     }
 
+    @Test
+    void flushesGoToTheFasterBackup() {
+        long slowSaves = 0;
+        for (int i = 0; i < 200; i++) {
+            first.stallDisk(6 * MILLI);
+            write(true);
+            slowSaves += savedWithin(3) ? 0 : 1;
+            cluster.time.run(10 * MILLI);
+        }
+        assertThat(slowSaves).isLessThan(20);
+        assertThat(first.received).isLessThan(40);
+    }
+
     /** The placer names the same voter both times, so once it is the one that lags. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.objects.Claims.Claim;
 import dev.weft.thread.Frame;
+import dev.weft.values.Values;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
@@ -466,7 +467,7 @@ final class Parts {
 
     /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. */
     private static boolean isInCodec() {
-        String codec = Reachable.class.getPackageName() + ".";
+        String codec = Values.class.getPackageName() + ".";
         return StackWalker.getInstance()
                 .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec)));
     }

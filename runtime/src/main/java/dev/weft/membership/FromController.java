@@ -13,7 +13,7 @@ public sealed interface FromController extends Writable {
             case 1 -> new Welcome(in.varint());
             case 2 -> new Wait(in.string(), Codec.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
-            case 4 -> new Grant(in.varint(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool());
+            case 4 -> new Grant(in.varint(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Codec.list(in, In::bytes));
@@ -55,8 +55,9 @@ public sealed interface FromController extends Writable {
      *
      * @param placed how many of the member's reports the shard map has applied
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
+     * @param overdue whether some member should have been evicted for its silence by now
      */
-    record Grant(long sentAt, long tick, long epoch, long placed, boolean leads, boolean counted)
+    record Grant(long sentAt, long tick, long epoch, long placed, boolean leads, boolean counted, boolean overdue)
             implements FromController {
         @Override
         public void write(Out out) {
@@ -66,7 +67,7 @@ public sealed interface FromController extends Writable {
                     .varint(epoch)
                     .varint(placed)
                     .bool(leads)
-                    .bool(counted);
+                    .bool(counted).bool(overdue);
         }
     }
 

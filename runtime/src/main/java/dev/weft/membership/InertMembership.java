@@ -23,6 +23,11 @@ public abstract class InertMembership implements Membership {
     }
 
     @Override
+    public boolean evictsInTime() {
+        return leased();
+    }
+
+    @Override
     public void catchUp(long epoch) {}
 
     @Override

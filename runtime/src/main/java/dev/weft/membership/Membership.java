@@ -18,6 +18,12 @@ public interface Membership {
         return leased();
     }
 
+    /**
+     * Whether a member that is lost now can be expected to leave the view in time. It cannot while this member has no lease,
+     * or while a majority of the controllers say that an eviction is overdue.
+     */
+    boolean evictsInTime();
+
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
 

@@ -146,6 +146,15 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public boolean evictsInTime() {
+        int overdue = 0;
+        for (ControllerLine line : lines) {
+            overdue += line.grant != null && line.grant.overdue() ? 1 : 0;
+        }
+        return leased() && overdue <= lines.size() / 2;
+    }
+
+    @Override
     public void listen(Listener listener) {
         listeners.add(listener);
     }

@@ -19,16 +19,19 @@ import org.jspecify.annotations.Nullable;
  * This needs no controller, and holds whatever becomes of the members in between.
  *
  * <p>A call fails when 4 s have passed since it began and since {@link Heartbeats} last said that its head was getting on,
- * or when a member of the chain in that heartbeat has not been heard for 4 s. Load must fail nobody, so those 4 s do not
- * run while this member, or one that has its threads, is short of CPU.
+ * or when a member of the chain in that heartbeat has not been heard for 4 s.
  *
- * <p>Load is no excuse for a thread that has waited to join or for a shard that is out of service, nor while this member has no lease
- * and so can expect no eviction. Threads that queue for a lock would each wait their 4 s for such a shard in turn. So after
- * a {@linkplain Outages.Length#LONG long outage} the queue is no excuse either, and the call fails 4 s after it began.
+ * <p>Load must fail nobody, so an overdue call is spared while this member, or one that has its threads, is short of CPU. The
+ * excuse gains it no time, and holds only while evictions do the job instead: the controllers evict in time, and the thread
+ * has not waited to join or for a shard that is out of service. Threads that queue for a lock would each wait their 4 s for such
+ * a shard in turn. So after a {@linkplain OutageLength#LONG long outage} the call fails 4 s after it began.
  */
 final class Deadlines {
-    /** A busy member says so once a period. */
-    private static final long BUSY_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
+    /** A busy member says so once a period, and may be late with that. */
+    private static final long BUSY_NANOS = 2 * Heartbeats.PERIOD_NANOS;
+
+    /** A call that is due within this is looked at in each tick, and not only in each period. */
+    private static final long NEAR_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
     /** A head is first reported at most this long after it passed a member, which may have been silent since. */
     private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
@@ -43,10 +46,7 @@ final class Deadlines {
         private long progressAt;
         private long[] chain = Baggage.NONE;
 
-        /** The same moment as {@code progressAt}, by {@link #runningClock}. */
-        private long progressWhileRunningAt;
-
-        private Outages.Length outage = Outages.Length.NONE;
+        private OutageLength outage = OutageLength.NONE;
         private int unservedShard;
         private long unservedAt;
 
@@ -73,31 +73,30 @@ final class Deadlines {
 
     private final long joinedNanos;
     private long pausedNanos;
-    private long loadedNanos;
-    private long busyUntilNanos;
+
+    /** By {@link #clock}. */
+    private long busyUntil;
+
+    /** As of the last tick. */
+    private boolean loadExcuses;
 
     Deadlines(Site site, Strands strands, Pulse pulse) {
         this.site = site;
         this.strands = strands;
         this.pulse = pulse;
         joinedNanos = site.loop.nanoTime();
-        busyUntilNanos = joinedNanos;
+        busyUntil = joinedNanos;
     }
 
     /** It stands still while this process is paused. */
-    private long runningClock() {
-        return site.loop.nanoTime() - pausedNanos;
-    }
-
-    /** It stands still under load too. */
     private long clock() {
-        return runningClock() - loadedNanos;
+        return site.loop.nanoTime() - pausedNanos;
     }
 
     void heard(long from, Heartbeat heartbeat) {
         long now = clock();
         if (heartbeat.busy()) {
-            busyUntilNanos = site.loop.nanoTime() + BUSY_NANOS;
+            busyUntil = now + BUSY_NANOS;
         }
         long[] heads = heartbeat.heads();
         for (int start = 0, end; start < heads.length; start = end + 1) {
@@ -131,9 +130,8 @@ final class Deadlines {
         }
         watch.chain = chain;
         watch.progressAt = now;
-        watch.progressWhileRunningAt = runningClock();
-        if (runningClock() - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
-            watch.outage = Outages.Length.NONE;
+        if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+            watch.outage = OutageLength.NONE;
         }
     }
 
@@ -143,7 +141,7 @@ final class Deadlines {
         if (strand != null && watch != null) {
             watch.unservedShard = unserved.shard();
             watch.outage = Collections.max(List.of(watch.outage, unserved.outage()));
-            watch.unservedAt = runningClock();
+            watch.unservedAt = clock();
             examine(strand);
         }
     }
@@ -173,12 +171,10 @@ final class Deadlines {
     private Watch newWatch(Route call) {
         boolean waitedToJoin = joinedNanos - call.sinceNanos > 0;
         boolean paused = !waitedToJoin && pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
-        long shortAge = Math.min(age(call), Heartbeats.PERIOD_NANOS);
         Watch watch = new Watch(call);
-        watch.progressAt = clock() - (paused || pulse.isBusy() ? shortAge : age(call));
-        watch.progressWhileRunningAt = runningClock() - (paused ? shortAge : age(call));
-        watch.unservedAt = watch.progressWhileRunningAt;
-        watch.outage = waitedToJoin ? Outages.Length.SHORT : Outages.Length.NONE;
+        watch.progressAt = clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
+        watch.unservedAt = watch.progressAt;
+        watch.outage = waitedToJoin ? OutageLength.SHORT : OutageLength.NONE;
         return watch;
     }
 
@@ -198,13 +194,16 @@ final class Deadlines {
         long real = site.loop.nanoTime();
         if (pulse.thawedNanos(real) == real) {
             pausedNanos += elapsed;
-        } else if (pulse.isBusy() || busyUntilNanos - real > 0) {
-            loadedNanos += elapsed;
         }
+        if (pulse.isBusy()) {
+            busyUntil = clock() + BUSY_NANOS;
+        }
+        boolean excusedBefore = loadExcuses;
+        loadExcuses = busyUntil - clock() > 0 && site.membership.evictsInTime();
         int silentBefore = silent.size();
         long now = clock();
         peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
-        if (silent.size() > silentBefore) {
+        if (!loadExcuses && (excusedBefore || silent.size() > silentBefore)) {
             strands.scan(this::examine, () -> {});
         }
         near.removeIf(strand -> !mayFallDue(strand));
@@ -233,15 +232,15 @@ final class Deadlines {
         if (watch == null) {
             return false;
         }
-        long unexcused =
-                watch.outage == Outages.Length.LONG ? age(watch.call) : runningClock() - watch.progressWhileRunningAt;
-        boolean loadExcuses = watch.outage == Outages.Length.NONE && site.membership.leased();
-        long used = loadExcuses ? clock() - watch.progressAt : unexcused;
+        if (loadExcuses && watch.outage == OutageLength.NONE) {
+            return false;
+        }
+        long used = watch.outage == OutageLength.LONG ? age(watch.call) : clock() - watch.progressAt;
         String reason = used > Limits.PATIENCE_NANOS ? whyLate(watch) : silence(watch);
         if (reason != null) {
             strand.kill(reason);
         }
-        return reason == null && unexcused > Limits.PATIENCE_NANOS - BUSY_NANOS;
+        return reason == null && used > Limits.PATIENCE_NANOS - NEAR_NANOS;
     }
 
     private @Nullable String silence(Watch watch) {
@@ -254,7 +253,7 @@ final class Deadlines {
     }
 
     private String whyLate(Watch watch) {
-        if (watch.outage == Outages.Length.LONG) {
+        if (watch.outage == OutageLength.LONG) {
             return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
         }
         long owner = watch.call.owner;

@@ -93,18 +93,28 @@ final class Heartbeats {
     }
 
     private static Activity activity(Strand strand) {
-        return strand.isBlocked() && strand.awaited == null ? Activity.RUNTIME : Activity.APPLICATION;
+        boolean inRuntime = strand.isBlocked() ? strand.awaited == null : strand.incoming != null;
+        return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }
 
     /** The strand waits for the shard. If that is out of service, a fault has touched the thread, and its origin is told. */
     void waitsFor(Strand strand, int shard) {
         long now = site.loop.nanoTime();
-        Outages.Length outage = outages.length(shard, now);
+        OutageLength outage = outages.length(shard, now);
         Progress progress = strand.progress;
-        boolean matters = outage == Outages.Length.LONG
+        boolean matters = outage == OutageLength.LONG
                 || (!progress.isInApplication() && progress.hasLasted(now, pulse.thawedNanos(now)));
-        if (matters && outage.compareTo(progress.toldOfOutage) > 0) {
-            progress.toldOfOutage = outage;
+        if (outage != OutageLength.NONE) {
+            progress.unservedShard = shard;
+        }
+        if (matters) {
+            tellOfOutage(strand, shard, outage);
+        }
+    }
+
+    private void tellOfOutage(Strand strand, int shard, OutageLength outage) {
+        if (outage.compareTo(strand.progress.toldOfOutage) > 0) {
+            strand.progress.toldOfOutage = outage;
             site.send(strand.id.origin(), Links.Lane.URGENT, new Unserved(strand.id, shard, outage));
         }
     }
@@ -141,6 +151,11 @@ final class Heartbeats {
             report(strand);
         } else if (pulse.isBusy()) {
             headsOf(strand.id.origin());
+            // A node that has just taken the shard over may be too slow to run the thread, which would say so itself.
+            int shard = strand.progress.unservedShard;
+            if (strand.head && shard >= 0 && strand.progress.hasLasted(now, pulse.thawedNanos(now))) {
+                tellOfOutage(strand, shard, OutageLength.SHORT);
+            }
         }
         if (strand.life != null) {
             deadlines.examine(strand);
@@ -166,7 +181,13 @@ final class Heartbeats {
     }
 
     private static boolean waitsForCluster(@Nullable Strand strand, long now) {
-        return strand != null && (strand.vigil != null || strand.progress.isStalled(now));
+        return strand != null && (strand.vigil != null || strand.progress.isStalled(now) || awaitsItsTurn(strand));
+    }
+
+    /** Its wait in the runtime may be over, but it has not run since. That shows load at most, and no progress. */
+    private static boolean awaitsItsTurn(Strand strand) {
+        Thread thread = strand.thread;
+        return !strand.progress.isInApplication() && thread != null && thread.getState() == Thread.State.RUNNABLE;
     }
 
     /** A thread that waits for another to make or save an object gets on as well as that one does. */

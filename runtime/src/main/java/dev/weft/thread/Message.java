@@ -42,7 +42,7 @@ sealed interface Message extends Writable {
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 29 -> new Heartbeat(in.bool(), Baggage.readNumbers(in));
             case 30 -> new Ping();
-            case 31 -> new Unserved(ThreadId.read(in), in.count(), Outages.Length.values()[in.u8()]);
+            case 31 -> new Unserved(ThreadId.read(in), in.count(), OutageLength.values()[in.u8()]);
             case 40 -> new Report(ThreadId.read(in), in.count(), Baggage.readNumbers(in));
             case 41 -> new Retract(Baggage.readNumbers(in));
             case 42 -> new Redirect(in.varint(), in.varint());
@@ -105,7 +105,7 @@ sealed interface Message extends Writable {
     }
 
     /** To the thread's origin: it waits for a shard that is out of service. */
-    record Unserved(ThreadId thread, int shard, Outages.Length outage) implements Message {
+    record Unserved(ThreadId thread, int shard, OutageLength outage) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(31));

@@ -6,14 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /** How long each shard has been out of service, as far as this member's views show. */
 final class Outages {
-    /** In rising order, which is part of the wire format. */
-    enum Length {
-        NONE,
-        SHORT,
-        /** Errors for the fault are due. */
-        LONG
-    }
-
     /** When this member first saw each shard as it is now. */
     private Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
 
@@ -38,11 +30,11 @@ final class Outages {
      * The fault may have struck a lease before the view showed it. A failover that has the copies it needs gets that time as
      * well, since it will probably serve the call.
      */
-    Length length(int shard, long now) {
+    OutageLength length(int shard, long now) {
         if (now - recovering.getOrDefault(shard, now) > Limits.PATIENCE_NANOS
                 || now - withoutQuorum.getOrDefault(shard, now) > Limits.PATIENCE_NANOS - Timing.LEASE_WAIT) {
-            return Length.LONG;
+            return OutageLength.LONG;
         }
-        return recovering.containsKey(shard) || withoutQuorum.containsKey(shard) ? Length.SHORT : Length.NONE;
+        return recovering.containsKey(shard) || withoutQuorum.containsKey(shard) ? OutageLength.SHORT : OutageLength.NONE;
     }
 }

@@ -37,7 +37,10 @@ final class Progress {
     private long stalledUntilNanos;
 
     /** The longest outage that the origin has been told of since it was last told of progress. */
-    Outages.Length toldOfOutage = Outages.Length.NONE;
+    OutageLength toldOfOutage = OutageLength.NONE;
+
+    /** A shard that was out of service when the head waited for it in the present stretch, or -1. */
+    int unservedShard = -1;
 
     Progress(long now) {
         sinceNanos = now;
@@ -48,7 +51,8 @@ final class Progress {
         countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
         activity = next;
         sinceNanos = now;
-        toldOfOutage = Outages.Length.NONE;
+        toldOfOutage = OutageLength.NONE;
+        unservedShard = -1;
     }
 
     /**
@@ -65,6 +69,7 @@ final class Progress {
         }
         activity = next;
         sinceNanos = now;
+        unservedShard = -1;
         return countedNanos >= ENOUGH_NANOS;
     }
 
@@ -75,7 +80,7 @@ final class Progress {
     /** The origin has been told, or the thread begins a call there. */
     void restart() {
         countedNanos = 0;
-        toldOfOutage = Outages.Length.NONE;
+        toldOfOutage = OutageLength.NONE;
     }
 
     /** As {@link #restart}, in the middle of a stretch. */

@@ -101,8 +101,8 @@ class HeldUpTest {
             Threads.Outcome unserved = node.call();
             Threads.Outcome delayed = node.call();
             beat(node, 3, new Heartbeat(true, new long[] {unserved.thread().number(), 0}));
-            node.hear(new Unserved(unserved.thread(), 0, Outages.Length.LONG));
-            node.hear(new Unserved(delayed.thread(), 0, Outages.Length.SHORT));
+            node.hear(new Unserved(unserved.thread(), 0, OutageLength.LONG));
+            node.hear(new Unserved(delayed.thread(), 0, OutageLength.SHORT));
             beat(node, 2, new Heartbeat(true, Baggage.NONE));
 
             assertThat(unserved.thrown()).hasMessageContaining("cannot be served");

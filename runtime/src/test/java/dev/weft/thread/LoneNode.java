@@ -101,7 +101,7 @@ final class LoneNode implements AutoCloseable {
         Membership membership = fake(Membership.class, (name, arguments) -> switch (name) {
             case "self" -> SELF;
             case "view" -> view;
-            case "leased", "leasedAt" -> leased;
+            case "leased", "leasedAt", "evictsInTime" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "report" -> reports.add((Long) arguments[0]);
             default -> true;

@@ -12,6 +12,7 @@ enum Scenario {
     MACHINE_LOSS(100, Scripts::machineLoss),
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
+    BUSY_WITHOUT_EVICTIONS(5, Scripts::busyWithoutEvictions),
     SLOW_MEMBER(40, Scripts::slowMember),
     TWO_OUT(5, Scripts::twoOut),
     CALLERS_OUT_OF_REACH(100, scripts -> scripts.interrupts().callersOutOfReach()),

@@ -45,6 +45,11 @@ class SimulationTest {
     }
 
     @Test
+    void theErrorIsInTimeUnderLoadWhenTheControllersCannotEvict() throws InterruptedException {
+        assertPasses(20, Scenario.BUSY_WITHOUT_EVICTIONS);
+    }
+
+    @Test
     void aSlowMemberHoldsUpNoBarrierAndIsNotEvicted() throws InterruptedException {
         assertPasses(2, Scenario.SLOW_MEMBER);
     }

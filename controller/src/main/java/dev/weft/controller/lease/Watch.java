@@ -39,6 +39,7 @@ final class Watch {
 
     private long lastGrantAt;
     private long tick = 1;
+    private boolean evictionIsOverdue;
 
     Watch(Loop loop) {
         this.loop = loop;
@@ -106,6 +107,8 @@ final class Watch {
         if (!doubtSelf || tick % 2 == 0) {
             members.values().forEach(member -> member.silence++);
         }
+        evictionIsOverdue =
+                members.values().stream().anyMatch(member -> member.silence >= SILENT_TICKS + VERDICT_TICKS);
         long now = loop.nanoTime();
         granted.values().removeIf(last -> now - last.overAt >= 0);
     }
@@ -122,6 +125,11 @@ final class Watch {
     boolean awaitsVerdict(long incarnation) {
         long over = silenceTicks(incarnation) - SILENT_TICKS;
         return over >= 0 && over < VERDICT_TICKS;
+    }
+
+    /** Whether some member is still in the view, though this controller has long called it silent. */
+    boolean isEvictionOverdue() {
+        return evictionIsOverdue;
     }
 
     boolean isQuiet(long incarnation) {

@@ -92,6 +92,22 @@ public final class Scripts {
         });
     }
 
+    /** Every member is short of CPU, and the controllers grant leases but cannot evict. A node of an old and a new chain freezes. */
+    public void busyWithoutEvictions() {
+        List<Ref> chain = objectsApart(3);
+        MemberHost origin = cluster.clients.getFirst();
+        cluster.members.forEach(member -> stack(member).process.overload());
+        Plan old = workload.sleepAtEndOf(chain, origin, SLEEP_NANOS);
+        faults.after(timeline.between(3 * SECOND, 4 * SECOND), () -> {
+            for (ControllerHost controller : cluster.controllers) {
+                faults.strike(Fault.CONTROLLER_DISK, List.of(controller), 8 * SECOND, controller::stallDisk);
+            }
+            pause(owner(chain.get(timeline.random.nextInt(1, 3))), 9 * SECOND);
+            expectErrorInTime(old);
+            expectErrorInTime(workload.sleepAtEndOf(chain, origin, SLEEP_NANOS));
+        });
+    }
+
     /** Two nodes die in turn, and every member has a thread to stop on one that is too slow to answer. It delays no barrier, and stays. */
     public void slowMember() {
         List<Ref> objects = objectsApart(3);

@@ -41,6 +41,7 @@ public final class SimProcess implements Loop {
     private boolean turnDue;
     private boolean alive = true;
     private int pauses;
+    private boolean overloaded;
 
     SimProcess(Timeline timeline, Host host, Wires wires, ProcessId id) {
         this.timeline = timeline;
@@ -71,6 +72,16 @@ public final class SimProcess implements Loop {
             sources.forEach(
                     source -> Objects.requireNonNull(backlog.remove(source)).forEach(task -> deliver(source, task)));
         }
+    }
+
+    /** From now on it seems short of CPU to itself, though nothing takes longer. */
+    public void overload() {
+        overloaded = true;
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return overloaded;
     }
 
     void die() {

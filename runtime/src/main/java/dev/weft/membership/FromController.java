@@ -67,7 +67,8 @@ public sealed interface FromController extends Writable {
                     .varint(epoch)
                     .varint(placed)
                     .bool(leads)
-                    .bool(counted).bool(overdue);
+                    .bool(counted)
+                    .bool(overdue);
         }
     }
 

@@ -13,8 +13,7 @@ import dev.weft.wire.Writable;
  * @param progressMillis see {@link Progress}
  * @param contended see {@link Strand#contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
- * @param reports see {@link HeadReports.Trail#count}
- * @param awayMillis see {@link HeadReports.Trail#awayMillis}
+ * @param reports see {@link ReportTrail}
  * @param deps the unsaved records that the thread has seen
  * @param anchors incarnations on which the thread holds an application lock between calls
  * @param context see {@link ThreadContext}
@@ -27,7 +26,6 @@ record Baggage(
         int contended,
         long[] raised,
         int reports,
-        int awayMillis,
         Deps deps,
         long[] anchors,
         byte[] context)
@@ -44,7 +42,6 @@ record Baggage(
                 flags >>> 4,
                 readNumbers(in),
                 in.count(),
-                in.count(),
                 Deps.read(in),
                 readNumbers(in),
                 (flags & 8) != 0 ? in.bytes() : Reply.EMPTY);
@@ -59,7 +56,7 @@ record Baggage(
                 | (contended << 4));
         out.varint(progressMillis);
         writeNumbers(out, raised);
-        deps.write(out.varint(reports).varint(awayMillis));
+        deps.write(out.varint(reports));
         writeNumbers(out, anchors);
         if (context.length > 0) {
             out.bytes(context);

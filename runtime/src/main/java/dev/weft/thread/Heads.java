@@ -91,8 +91,7 @@ final class Heads {
                 progressMillis,
                 strand.contended,
                 strand.raised,
-                strand.trail.count,
-                strand.trail.awayMillis,
+                strand.trail.count(),
                 strand.deps,
                 strand.anchors,
                 strand.context);
@@ -116,7 +115,7 @@ final class Heads {
             strand.raise();
         }
         interrupts.arrived(strand);
-        interrupts.reports.arrived(strand, baggage.reports(), baggage.awayMillis());
+        interrupts.reports.arrived(strand, baggage.reports());
         strand.wake();
         fence.checkAnchors(strand);
     }

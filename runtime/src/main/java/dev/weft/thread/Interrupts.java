@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.ThreadFailedError;
 import dev.weft.link.Links.Lane;
 import dev.weft.loop.Loop;
 import dev.weft.membership.View;
@@ -11,7 +10,6 @@ import dev.weft.thread.Message.Raised;
 import dev.weft.thread.Message.Redirect;
 import dev.weft.thread.Message.Report;
 import dev.weft.thread.Message.Retract;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,53 +20,24 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets each interrupt to its thread's head, to be raised there once. No step costs more in a larger cluster.
+ * Gets each interrupt to its thread's head, to be raised there once.
  *
  * <ul>
  *   <li>Only the member that has the head raises, and the head carries each sender's newest number raised. So any number
  *       of copies may be sent. One that is overtaken by a later interrupt of the same sender merges with it, which is
  *       right because neither call has returned.
- *   <li>The first copy goes to the thread's first tracker, and from there to the member of the newest {@linkplain
+ *   <li>The first copy goes to the thread's tracker, and from there to the member of the newest {@linkplain
  *       HeadReports report}. If there is no report, or the thread has left that member, it goes to the origin.
  *   <li>A member that the head will come back to keeps its copy, looks at it on that return before the next instruction,
  *       and sends another after the head. A copy that has reached the origin is therefore never lost.
- *   <li>Any of those members may be paused or cut off, so a sender that has no answer soon <em>searches</em>, as far as
- *       its {@link SearchPolicy} allows. It asks the origin and two candidates for a tracker, and then the other candidates.
- *       One that has a report passes the copy on, and tells the sender, which may be the only one that can reach the head.
- *       It does so again for each new report, since the head may be on the move.
- *   <li>Whatever the policy says, a copy goes to the origin in the end.
+ *   <li>Any of those members may be paused or cut off, so the {@link InterruptSender} tries other routes. A tracker that it
+ *       asks tells it where the head is, now and after each new report. A node that gets
+ *       a broadcast keeps it for a moment, in case the head is on its way there.
  * </ul>
  */
 final class Interrupts {
-    private static final int ASKED_FIRST = 2;
-    private static final long WIDEN_AFTER_NANOS = 40 * Limits.MILLI;
-    private static final long LAST_RESORT_NANOS = 1_000 * Limits.MILLI;
-
-    /** A head that is on the move reports at least twice in this. */
+    /** A head that is about to report, or on its way to this member, is expected within this. */
     private static final long KEEP_NANOS = 200 * Limits.MILLI;
-
-    /** An interrupt of this member's that has not been acknowledged. */
-    private static final class Sent {
-        final Interrupt interrupt;
-        final CompletableFuture<Void> done = new CompletableFuture<>();
-        final long atNanos;
-        Stage stage = Stage.SENT;
-        Loop.@Nullable Timer nextStage;
-
-        Sent(Interrupt interrupt, long atNanos) {
-            this.interrupt = interrupt;
-            this.atNanos = atNanos;
-        }
-    }
-
-    /** An unacknowledged interrupt passes through these in order. */
-    private enum Stage {
-        SENT,
-        SEARCHING,
-        SEARCHING_WIDELY,
-        /** The origin has been sent a copy to keep, and owes an answer. */
-        LEFT_TO_ORIGIN
-    }
 
     /** The member that made a thread's report of that number. */
     private record Place(long member, int number) {}
@@ -84,13 +53,12 @@ final class Interrupts {
     private final Strands strands;
     private final Runnable onRaise;
     private final Trackers trackers;
-    private final SearchPolicy policy;
-    private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
+    private final InterruptSender sender;
 
     /** As a tracker: each thread's newest report. */
     private final Map<ThreadId, Place> places = new HashMap<>();
 
-    /** As a candidate: recent searches, which a report or the head itself may yet meet. Oldest first. */
+    /** Recent searches and broadcasts, which a report or the head itself may yet meet. Oldest first. */
     private final LinkedHashMap<ThreadId, Searches> searches = new LinkedHashMap<>();
 
     private View view;
@@ -104,7 +72,7 @@ final class Interrupts {
         this.strands = strands;
         this.onRaise = onRaise;
         this.trackers = new Trackers(view);
-        this.policy = new SearchPolicy(loop.nanoTime());
+        this.sender = new InterruptSender(loop, messenger, trackers);
         this.reports = new HeadReports(self, loop, messenger, trackers);
         this.requests = new HeadRequests(self, loop, messenger, strands);
     }
@@ -117,17 +85,9 @@ final class Interrupts {
      * @param deps the sender's unsaved records, which the thread inherits
      */
     CompletableFuture<Void> send(ThreadId thread, Deps deps) {
-        Sent sent = new Sent(new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER), loop.nanoTime());
-        if (view.isFenced(thread.origin())) {
-            sent.done.complete(null);
-            return sent.done;
-        }
-        unacknowledged.put(lastNumber, sent);
-        if (!endsHere(sent.interrupt)) {
-            messenger.send(trackers.first(thread), Lane.URGENT, sent.interrupt);
-            sent.nextStage = loop.schedule(policy.waitNanos(), () -> search(sent));
-        }
-        return sent.done;
+        Interrupt interrupt = new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
+        boolean done = view.isFenced(thread.origin()) || raiseIfHere(interrupt);
+        return done ? CompletableFuture.completedFuture(null) : sender.send(interrupt);
     }
 
     /**
@@ -140,60 +100,12 @@ final class Interrupts {
         return done;
     }
 
-    private void search(Sent sent) {
-        sent.stage = Stage.SEARCHING;
-        sent.nextStage = loop.schedule(WIDEN_AFTER_NANOS, () -> searchWidely(sent));
-        // The copy that follows a redirect is paid for here too.
-        if (policy.allows(ASKED_FIRST + 2, false, loop.nanoTime())) {
-            ThreadId thread = sent.interrupt.thread();
-            LongList candidates = trackers.candidates(thread);
-            ask(LongList.of(thread.origin()), sent);
-            ask(candidates.subList(0, Math.min(ASKED_FIRST, candidates.size())), sent);
-        }
-    }
-
-    private void searchWidely(Sent sent) {
-        sent.stage = Stage.SEARCHING_WIDELY;
-        sent.nextStage = loop.schedule(LAST_RESORT_NANOS, () -> leaveToOrigin(sent));
-        if (policy.allows(Trackers.CANDIDATES - ASKED_FIRST, true, loop.nanoTime())) {
-            LongList candidates = trackers.candidates(sent.interrupt.thread());
-            ask(candidates.subList(Math.min(ASKED_FIRST, candidates.size()), candidates.size()), sent);
-        }
-    }
-
-    private void ask(LongList members, Sent sent) {
-        Interrupt copy = sent.interrupt.on(Leg.SEARCH);
-        members.forEach((long member) -> messenger.send(member, Lane.URGENT, copy));
-    }
-
-    private void leaveToOrigin(Sent sent) {
-        sent.stage = Stage.LEFT_TO_ORIGIN;
-        sent.nextStage = null;
-        long origin = sent.interrupt.thread().origin();
-        messenger.expect(origin, 1);
-        messenger.send(origin, Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
-    }
-
     void redirected(Redirect redirect) {
-        Sent sent = unacknowledged.get(redirect.number());
-        if (sent != null) {
-            messenger.send(redirect.member(), Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
-        }
+        sender.redirected(redirect);
     }
 
     void acknowledged(long number) {
-        Sent sent = unacknowledged.remove(number);
-        if (sent != null) {
-            if (sent.nextStage != null) {
-                sent.nextStage.cancel();
-            }
-            if (sent.stage == Stage.SENT) {
-                policy.answeredIn(loop.nanoTime() - sent.atNanos);
-            } else if (sent.stage == Stage.LEFT_TO_ORIGIN) {
-                messenger.expect(sent.interrupt.thread().origin(), -1);
-            }
-            sent.done.complete(null);
-        }
+        sender.acknowledged(number);
     }
 
     // The way to the head
@@ -202,49 +114,69 @@ final class Interrupts {
         if (endsHere(interrupt)) {
             return;
         }
-        ThreadId thread = interrupt.thread();
-        Place place = places.get(thread);
-        if (interrupt.leg() == Leg.TO_TRACKER && place != null) {
-            messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
-            return;
-        }
-        Strand strand = strands.get(thread);
-        if (interrupt.leg() == Leg.SEARCH) {
+        Place place = places.get(interrupt.thread());
+        if (interrupt.leg() == Leg.TO_ALL) {
             keep(interrupt);
-            if (place != null) {
-                passOn(interrupt, place.member);
-                return;
-            }
-            // Heartbeats make the origin one more tracker, at no cost.
-            long heardAt = strand == null || strand.deadline == null ? 0 : strand.deadline.head;
-            if (heardAt != 0 && heardAt != self) {
-                messenger.send(heardAt, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
-                return;
-            }
-        }
-        if (strand != null && strand.outcall != null) {
-            chase(strand, interrupt);
-        } else if (interrupt.leg() == Leg.TO_TRACKER || interrupt.leg() == Leg.TO_HEAD) {
-            messenger.send(thread.origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+        } else if (interrupt.leg() == Leg.TO_NAMED) {
+            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+            chaseIfCalling(interrupt);
+        } else if (interrupt.leg() == Leg.SEARCH) {
+            search(interrupt, place);
+        } else if (interrupt.leg() == Leg.TO_TRACKER && place != null) {
+            messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+        } else if (!chaseIfCalling(interrupt) && interrupt.leg() != Leg.TO_CHAIN) {
+            messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
         }
     }
 
-    /** Raises or acknowledges the interrupt if this member has the head, or knows that the thread is over. */
-    private boolean endsHere(Interrupt interrupt) {
+    /** On the thread's tracker or origin. */
+    private void search(Interrupt interrupt, @Nullable Place place) {
+        keep(interrupt);
+        if (place != null) {
+            passOn(interrupt, place.member);
+            return;
+        }
+        if (trackers.of(interrupt.thread()) == self) {
+            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+        }
+        // Heartbeats make the origin a second tracker, at no cost.
         Strand strand = strands.get(interrupt.thread());
-        if (strand == null ? interrupt.thread().origin() != self : !strand.head && strand.death == null) {
+        long heardAt = strand == null || strand.deadline == null ? 0 : strand.deadline.head;
+        if (heardAt != 0 && heardAt != self) {
+            messenger.send(heardAt, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+        } else {
+            chaseIfCalling(interrupt);
+        }
+    }
+
+    private boolean chaseIfCalling(Interrupt interrupt) {
+        Strand strand = strands.get(interrupt.thread());
+        if (strand == null || strand.outcall == null) {
             return false;
         }
-        if (strand != null && strand.death == null) {
+        chase(strand, interrupt);
+        return true;
+    }
+
+    /** As {@link #raiseIfHere}, and tells the sender. */
+    private boolean endsHere(Interrupt interrupt) {
+        boolean ends = raiseIfHere(interrupt);
+        if (ends) {
+            messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+        }
+        return ends;
+    }
+
+    /** Raises the interrupt if this member has the head. Returns whether it has, or knows that the thread is over. */
+    private boolean raiseIfHere(Interrupt interrupt) {
+        Strand strand = strands.get(interrupt.thread());
+        if (strand == null) {
+            return interrupt.thread().origin() == self;
+        }
+        if (strand.death == null && strand.head) {
             raise(strand, interrupt);
         }
-        Runnable acknowledge = () -> messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
-        if (strand != null && strand.life != null && strand.life.passedOn != null) {
-            var _ = strand.life.passedOn.thenRun(acknowledge);
-        } else {
-            acknowledge.run();
-        }
-        return true;
+        return strand.death != null || strand.head;
     }
 
     /** The copy takes the call's own lane, so it cannot overtake the head. */
@@ -319,7 +251,7 @@ final class Interrupts {
         forgetOldSearches();
         Searches waiting = searches.get(report.thread());
         if (waiting != null) {
-            waiting.interrupts.forEach(interrupt -> spread(interrupt, from, report));
+            waiting.interrupts.forEach(interrupt -> passOn(interrupt, from));
         }
     }
 
@@ -333,16 +265,8 @@ final class Interrupts {
     }
 
     private void passOn(Interrupt interrupt, long member) {
-        messenger.send(member, Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+        messenger.send(member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
         messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), member));
-    }
-
-    /** A head that has moved on since its fresh report is with one of the nearest callers, or in a call from one. */
-    private void spread(Interrupt interrupt, long from, Report report) {
-        passOn(interrupt, from);
-        for (long caller : report.callers()) {
-            messenger.send(caller, Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
-        }
     }
 
     private void keep(Interrupt interrupt) {
@@ -369,24 +293,10 @@ final class Interrupts {
             places.values().removeIf(place -> now.member(place.member) == null);
             reports.nodesChanged(strands.values());
         }
-        // A thread does not outlive its origin, but it can still succeed there after the eviction, until that is
-        // fenced.
-        for (Sent sent : List.copyOf(unacknowledged.values())) {
-            if (now.isFenced(sent.interrupt.thread().origin())) {
-                acknowledged(sent.interrupt.number());
-            }
-        }
+        sender.viewChanged(now);
     }
 
-    /** An interrupter that is cut off cannot know what became of its interrupt, and is told so. */
     void expelled(String reason) {
-        for (Sent sent : unacknowledged.values()) {
-            if (sent.interrupt.thread().origin() == self) {
-                sent.done.complete(null);
-            } else {
-                sent.done.completeExceptionally(new ThreadFailedError(reason));
-            }
-        }
-        unacknowledged.clear();
+        sender.expelled(reason);
     }
 }

@@ -43,7 +43,7 @@ sealed interface Message extends Writable {
             case 29 -> new Heartbeat(in.bool(), Baggage.readNumbers(in));
             case 30 -> new Ping();
             case 31 -> new Unserved(ThreadId.read(in), in.count(), OutageLength.values()[in.u8()]);
-            case 40 -> new Report(ThreadId.read(in), in.count(), Baggage.readNumbers(in));
+            case 40 -> new Report(ThreadId.read(in), in.count());
             case 41 -> new Retract(Baggage.readNumbers(in));
             case 42 -> new Redirect(in.varint(), in.varint());
             case 43 -> new ToHead(ThreadId.read(in), in.varint(), in.varint());
@@ -147,7 +147,9 @@ sealed interface Message extends Writable {
             TO_TRACKER,
             TO_HEAD,
             TO_CHAIN,
-            SEARCH
+            SEARCH,
+            TO_NAMED,
+            TO_ALL
         }
 
         Interrupt on(Leg next) {
@@ -162,12 +164,12 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** To a tracker: the head is with the sender, and these are its nearest callers. A thread's numbers rise. */
-    record Report(ThreadId thread, int number, long[] callers) implements Message {
+    /** To a tracker: the head is at rest on the sender. A thread's numbers rise. */
+    record Report(ThreadId thread, int number) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(40));
-            Baggage.writeNumbers(out.varint(number), callers);
+            out.varint(number);
         }
     }
 
@@ -179,7 +181,7 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** From a tracker to an interrupt's sender: the head was last reported by that member. */
+    /** Answers a search: the head was last reported by that member. With 0, the sender does not know where it is. */
     record Redirect(long number, long member) implements Message {
         @Override
         public void write(Out out) {

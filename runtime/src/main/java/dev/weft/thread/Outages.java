@@ -35,6 +35,8 @@ final class Outages {
                 || now - withoutQuorum.getOrDefault(shard, now) > Limits.PATIENCE_NANOS - Timing.LEASE_WAIT) {
             return OutageLength.LONG;
         }
-        return recovering.containsKey(shard) || withoutQuorum.containsKey(shard) ? OutageLength.SHORT : OutageLength.NONE;
+        return recovering.containsKey(shard) || withoutQuorum.containsKey(shard)
+                ? OutageLength.SHORT
+                : OutageLength.NONE;
     }
 }

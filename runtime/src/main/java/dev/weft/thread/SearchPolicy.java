@@ -3,16 +3,33 @@ package dev.weft.thread;
 /**
  * When one member may send more copies of an interrupt that has no answer. A fault makes a few interrupts slow, and more
  * copies save them. Load makes all of them slow, and more copies would add to it. So the wait follows the usual round trip,
- * and the copies come out of a token bucket.
+ * and the packets of a broadcast come out of a token bucket.
  */
 final class SearchPolicy {
-    private static final long SHORTEST_WAIT_NANOS = 40 * Limits.MILLI;
+    private static final long SHORTEST_WAIT_NANOS = 30 * Limits.MILLI;
 
-    /** It leaves a search the other half of the 200 ms. */
-    private static final long LONGEST_WAIT_NANOS = 100 * Limits.MILLI;
+    /** It leaves a search and a broadcast their shares of the 200 ms. */
+    private static final long LONGEST_WAIT_NANOS = 60 * Limits.MILLI;
 
-    private static final long NANOS_PER_COPY = 2 * Limits.MILLI;
-    private static final long MOST_COPIES = 4_096;
+    private static final long NANOS_PER_PACKET = 2 * Limits.MILLI;
+
+    /** This many more copies in a packet cost its two ends about as much as the packet. */
+    private static final int COPIES_PER_PACKET = 64;
+
+    /** What a search has shown. The less a broadcast is likely to help, the more of the bucket it leaves to others. */
+    enum Clue {
+        TRACKER_SILENT(8_192),
+        /** The head has made no report, or has moved on since. A copy is following the calls. */
+        PLACE_UNKNOWN(4_096),
+        /** Most likely the head itself is out of reach. */
+        PLACE_SILENT(1_024);
+
+        private final int packets;
+
+        Clue(int packets) {
+            this.packets = packets;
+        }
+    }
 
     private long usualNanos;
 
@@ -32,13 +49,14 @@ final class SearchPolicy {
         return Math.clamp(4 * usualNanos, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS);
     }
 
-    /** Takes the tokens for that many copies, if there are enough. A wide search leaves half for the narrow ones. */
-    boolean allows(int copies, boolean wide, long nowNanos) {
-        long owedNanos = Math.max(0, fullAtNanos - nowNanos) + copies * NANOS_PER_COPY;
-        if (owedNanos > (wide ? MOST_COPIES / 2 : MOST_COPIES) * NANOS_PER_COPY) {
+    /** Takes the tokens for sending that many interrupts to that many nodes, if there are enough. A full bucket is always enough. */
+    boolean allowsRound(int nodes, int interrupts, Clue clue, long nowNanos) {
+        long owedNanos = Math.max(0, fullAtNanos - nowNanos);
+        long costNanos = nodes * (1L + interrupts / COPIES_PER_PACKET) * NANOS_PER_PACKET;
+        if (owedNanos > 0 && owedNanos + costNanos > clue.packets * NANOS_PER_PACKET) {
             return false;
         }
-        fullAtNanos = nowNanos + owedNanos;
+        fullAtNanos = nowNanos + owedNanos + costNanos;
         return true;
     }
 }

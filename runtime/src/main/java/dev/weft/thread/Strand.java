@@ -172,7 +172,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     /** The unsaved records that interrupts have brought, until {@link #inherit}. */
     volatile Deps inherited = Deps.NONE;
 
-    final HeadReports.Trail trail = new HeadReports.Trail();
+    final ReportTrail trail = new ReportTrail();
 
     volatile @Nullable Death death;
 

@@ -116,6 +116,17 @@ class HeldUpTest {
         }
     }
 
+    @Test
+    void loadGainsACallNoTime() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Threads.Outcome call = node.call();
+            beat(node, 2, new Heartbeat(true, Baggage.NONE));
+            node.awaitTicks(27);
+            assertThat(call.thrown()).hasMessageContaining("held up");
+        }
+    }
+
     private static void beat(LoneNode node, int seconds, Heartbeat heartbeat) {
         for (int i = 0; i < 2 * seconds; i++) {
             node.awaitTicks(5);

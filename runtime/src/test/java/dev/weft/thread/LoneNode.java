@@ -289,8 +289,7 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage =
-                new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, 0, Deps.NONE, Baggage.NONE, Reply.EMPTY);
+        Baggage baggage = new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, Deps.NONE, Baggage.NONE, Reply.EMPTY);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 

@@ -3,6 +3,7 @@ package dev.weft.thread;
 import static dev.weft.thread.Limits.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.thread.SearchPolicy.Clue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -11,9 +12,9 @@ class SearchPolicyTest {
 
     @Test
     void theWaitFollowsTheUsualRoundTripWithinItsBounds() {
-        assertThat(waitAfterAnswersIn(MILLI)).isEqualTo(40 * MILLI);
-        assertThat(waitAfterAnswersIn(16 * MILLI)).isBetween(60 * MILLI, 64 * MILLI);
-        assertThat(waitAfterAnswersIn(90 * MILLI)).isEqualTo(100 * MILLI);
+        assertThat(waitAfterAnswersIn(MILLI)).isEqualTo(30 * MILLI);
+        assertThat(waitAfterAnswersIn(12 * MILLI)).isBetween(45 * MILLI, 48 * MILLI);
+        assertThat(waitAfterAnswersIn(90 * MILLI)).isEqualTo(60 * MILLI);
     }
 
     private long waitAfterAnswersIn(long nanos) {
@@ -22,19 +23,32 @@ class SearchPolicyTest {
     }
 
     @Test
-    void ifEveryInterruptIsSlowTheCopiesKeepToTheBudget() {
-        int copies = 0;
+    void ifEveryInterruptIsSlowTheBroadcastsKeepToTheBudget() {
+        int packets = 0;
         for (long now = 0; now < 100_000 * MILLI; now += MILLI) {
-            copies += policy.allows(4, false, now) ? 4 : 0;
-            copies += policy.allows(14, true, now) ? 14 : 0;
+            for (Clue clue : Clue.values()) {
+                packets += policy.allowsRound(400, 10, clue, now) ? 400 : 0;
+            }
         }
-        assertThat(copies).isBetween(50_000, 50_000 + 4_096);
+        assertThat(packets).isBetween(50_000, 50_000 + 8_192);
     }
 
     @Test
-    void wideSearchesLeaveRoomForNarrowOnes() {
-        assertThat(IntStream.range(0, 1_000).filter(_ -> policy.allows(14, true, 0)))
-                .hasSize(2_048 / 14);
-        assertThat(policy.allows(2_048, false, 0)).isTrue();
+    void broadcastsThatWillHardlyHelpLeaveRoomForTheOthers() {
+        assertThat(roundsAllowed(Clue.PLACE_SILENT)).isEqualTo(2);
+        assertThat(roundsAllowed(Clue.PLACE_UNKNOWN)).isEqualTo(8);
+        assertThat(roundsAllowed(Clue.TRACKER_SILENT)).isEqualTo(10);
+    }
+
+    private long roundsAllowed(Clue clue) {
+        return IntStream.range(0, 100)
+                .filter(_ -> policy.allowsRound(400, 1, clue, 0))
+                .count();
+    }
+
+    @Test
+    void aFullBucketPaysForARoundInAClusterOfAnySize() {
+        assertThat(policy.allowsRound(10_000, 256, Clue.PLACE_SILENT, 0)).isTrue();
+        assertThat(policy.allowsRound(10_000, 1, Clue.TRACKER_SILENT, 0)).isFalse();
     }
 }

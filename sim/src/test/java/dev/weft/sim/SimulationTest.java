@@ -80,7 +80,7 @@ class SimulationTest {
     }
 
     @Test
-    void anInterruptIsNotLostWithItsTrackersAndCallers() throws InterruptedException {
+    void anInterruptIsInTimeWithoutItsTrackerAndCallers() throws InterruptedException {
         assertPasses(2, Scenario.TRACKERS_AND_CALLERS_LOST);
     }
 

@@ -66,7 +66,13 @@ final class Grants {
             push(state, session);
             boolean counted = watch.grant(member, renew.grantTick());
             session.send(new FromController.Grant(
-                    renew.sentAt(), watch.now(), state.view().epoch(), member.placed(), seating.leads(), counted, watch.isEvictionOverdue()));
+                    renew.sentAt(),
+                    watch.now(),
+                    state.view().epoch(),
+                    member.placed(),
+                    seating.leads(),
+                    counted,
+                    watch.isEvictionOverdue()));
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Scripts that cancel many long chains at once, in a cluster so large that a search seldom asks the head itself. */
+/** Scripts that cancel many long chains at once, in a cluster so large that a head is seldom its own tracker. */
 public final class InterruptScripts {
     private static final int PLANS = 60;
     private static final int CALLERS = 4;
@@ -71,7 +71,6 @@ public final class InterruptScripts {
                         Stream.of(origin), chain.stream().limit(CALLERS).map(owner))
                 .flatMap(host -> host.machine.hosts.stream())
                 .toList();
-        workload.stop(); // other plans could lose both a caller and their tracker; see trackersAndCallersLost
         // An object's first call saves, which a fault would hold up.
         workload.sleepAtEndOf(objects, origin, 0);
         faults.after(2 * SECOND, () -> {
@@ -111,10 +110,7 @@ public final class InterruptScripts {
         });
     }
 
-    /**
-     * Every node but the head's freezes, so no search can succeed, and a caller may die too. The interrupts must then be
-     * raised as soon as the nodes are back, or their threads must fail.
-     */
+    /** Every node but the head's freezes, and a caller may die too. Only a broadcast can find the heads. */
     public void trackersAndCallersLost() {
         startSleepers();
         MemberHost head = owner.apply(chain.getLast());
@@ -122,25 +118,26 @@ public final class InterruptScripts {
         boolean callerDies = timeline.chance(0.5);
         long outage = timeline.between(500 * MILLI, 1_500 * MILLI);
         faults.after(2 * SECOND, () -> {
-            // It counts as touching the head too, since 200 ms are not promised here.
-            faults.strike(Fault.PAUSE, cluster.nodes, outage, () -> {
-                List<Runnable> ends = cluster.nodes.stream()
-                        .filter(node -> node != head && !(callerDies && node == caller))
-                        .map(Faults::pause)
-                        .toList();
+            List<MemberHost> frozen = cluster.nodes.stream()
+                    .filter(node -> node != head && !(callerDies && node == caller))
+                    .toList();
+            faults.strike(Fault.PAUSE, frozen, outage, () -> {
+                List<Runnable> ends = frozen.stream().map(Faults::pause).toList();
                 return () -> ends.forEach(Runnable::run);
             });
             if (callerDies) {
                 faults.strike(Fault.KILL, List.of(caller), 8 * SECOND, () -> Faults.kill(List.of(caller), () -> {}));
+                // The heads may die of that first. InterruptsArePrompt requires that they sleep no longer.
+                plans.forEach(plan -> workload.interrupt(plan, interrupter));
+                faults.after(
+                        5 * SECOND,
+                        () -> plans.stream()
+                                .filter(plan -> !plan.isDone())
+                                .findFirst()
+                                .ifPresent(plan -> timeline.fail("P4", plan + " has neither ended nor failed")));
+            } else {
+                cancelAll();
             }
-            plans.forEach(plan -> workload.interrupt(plan, interrupter));
-            faults.after(
-                    outage + (callerDies ? 5 * SECOND : LIMIT_NANOS),
-                    () -> plans.stream()
-                            .filter(plan -> !raised.contains(plan) && !(callerDies && plan.isDone()))
-                            .findFirst()
-                            .ifPresent(
-                                    plan -> timeline.fail("P4", plan + " has neither found its interrupt nor failed")));
         });
     }
 

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The task of a thread that retries. A failed thread stays dead, so each attempt is a thread of its own, and this one
  * only starts and joins them. It calls no shared object, so it fails only with its process.
  *
- * <p>No interrupt is lost between the two: an attempt {@linkplain Backend#standInFor stands in} for this thread before
- * it runs the task, and learns in the same step of any interrupt that came earlier.
+ * <p>No interrupt is lost between the two, since each attempt is this thread's {@linkplain Backend#startStandIn stand-in}.
  */
 public final class Attempts<V> implements Callable<V> {
     private final Backend backend;
@@ -32,6 +31,13 @@ public final class Attempts<V> implements Callable<V> {
     /** See {@link dev.weft.Weft#start(Retry, Callable)}. */
     public static <V> LogicalThread<V> start(Backend backend, @Nullable String name, Retry retry, Callable<V> task) {
         return backend.start(name, new Attempts<>(backend, name, retry, task));
+    }
+
+    /** What runs in place of an attempt that an interrupt has come ahead of. */
+    public static <V> Callable<V> cancelled() {
+        return () -> {
+            throw new InterruptedException("interrupted before its next attempt");
+        };
     }
 
     @Override
@@ -58,14 +64,8 @@ public final class Attempts<V> implements Callable<V> {
     }
 
     private LogicalThread<V> startAttempt(int number) {
-        LogicalThread<?> self = backend.currentThread();
-        String title = "attempt " + number + " of " + self.id();
-        return backend.start(name == null ? title : name + ", " + title, () -> {
-            if (!backend.standInFor(self)) {
-                throw new InterruptedException("interrupted before attempt " + number);
-            }
-            return task.call();
-        });
+        String title = "attempt " + number + " of " + backend.currentThread().id();
+        return backend.startStandIn(name == null ? title : name + ", " + title, task);
     }
 
     /** The attempt gets each interrupt too, and decides what comes of it. */

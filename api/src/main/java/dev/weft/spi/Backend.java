@@ -25,10 +25,11 @@ public interface Backend {
     LogicalThread<?> thread(String id);
 
     /**
-     * From now on each interrupt of that thread, which this process started, is also raised in the calling thread before
-     * it returns. If that thread fails, so does this one. Returns false if it has been interrupted already.
+     * As {@link #start}, for a caller that was itself started, and that only waits for the new thread. Each interrupt of
+     * the caller is also raised in the new thread before it returns, and if the caller fails, so does the new thread. If the
+     * caller has ever been interrupted, the new thread ends with {@link InterruptedException}, with no wait and no task.
      */
-    boolean standInFor(LogicalThread<?> thread);
+    <V> LogicalThread<V> startStandIn(String name, Callable<V> task);
 
     /** Throws unless the calling code may change these timers. */
     TimerOwner ownerOf(Timers timers);

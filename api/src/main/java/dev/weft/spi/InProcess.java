@@ -287,8 +287,8 @@ final class InProcess implements Backend, TestSession {
     }
 
     @Override
-    public boolean standInFor(LogicalThread<?> thread) {
-        return threads.standInFor(thread);
+    public <V> LogicalThread<V> startStandIn(String name, Callable<V> task) {
+        return threads.startStandIn(name, task);
     }
 
     @Override

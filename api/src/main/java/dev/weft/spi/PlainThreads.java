@@ -73,9 +73,14 @@ final class PlainThreads {
         return plain != null && plain.isAlive();
     }
 
-    /** See {@link Backend#standInFor}. */
-    boolean standInFor(LogicalThread<?> other) {
-        return ((Plain<?>) other).passInterruptsTo(Thread.currentThread());
+    /** See {@link Backend#startStandIn}. */
+    <V> LogicalThread<V> startStandIn(String name, Callable<V> task) {
+        Plain<?> caller = (Plain<?>) current();
+        synchronized (caller) {
+            LogicalThread<V> started = start(name, caller.wasInterrupted ? Attempts.cancelled() : task);
+            caller.standIn = started;
+            return started;
+        }
     }
 
     private <V> Plain<V> register() {
@@ -95,7 +100,7 @@ final class PlainThreads {
         @Nullable
         Throwable thrown;
 
-        private @Nullable Thread standIn;
+        private @Nullable LogicalThread<?> standIn;
         private boolean wasInterrupted;
 
         Plain(String id) {
@@ -114,11 +119,6 @@ final class PlainThreads {
             if (standIn != null) {
                 standIn.interrupt();
             }
-        }
-
-        synchronized boolean passInterruptsTo(Thread other) {
-            standIn = other;
-            return !wasInterrupted;
         }
 
         @Override

@@ -15,7 +15,10 @@ public enum Metric {
     HEAP_LIMIT("heap_limit_bytes", "The most that the heap may grow to."),
     OFF_HEAP("off_heap_bytes", "What a node has taken outside the heap, for its copies of small states."),
     UNRELEASED_SAVES(
-            "unreleased_saves_total", "Times that a call without the monitor saved a holder's unreleased writes.");
+            "unreleased_saves_total", "Times that a call without the monitor saved a holder's unreleased writes."),
+    TIMERS_FIRED("timers_fired_total", "Timers whose method has returned, and been saved."),
+    TIMER_FAILURES("timer_failures_total", "Times that a timer threw or was undone, and was put off."),
+    TIMER_WAKE_UPS("timer_wake_ups", "Visits to objects with timers that await a time or a thread's end.");
 
     private final String key;
     private final String help;

@@ -91,8 +91,9 @@ final class ClusterBackend implements Backend {
     }
 
     @Override
-    public boolean standInFor(LogicalThread<?> thread) {
-        return threads.standInFor(ThreadId.parse(thread.id()));
+    public <V> LogicalThread<V> startStandIn(String name, Callable<V> task) {
+        Threads.Outcome outcome = threads.startStandIn(name, task, encoder);
+        return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
 
     @Override

@@ -34,7 +34,12 @@ final class Joins {
     }
 
     Query ask(ThreadId thread, boolean probe) {
-        return ask(thread, probe, number -> new Join(number, thread, probe));
+        return ask(thread, probe, number -> new Join(number, thread, probe, true));
+    }
+
+    /** As a join, but the thread's result is not sent. */
+    Query askEnd(ThreadId thread) {
+        return ask(thread, false, number -> new Join(number, thread, false, false));
     }
 
     /** A member that is gone is not busy. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A thread from start to end, as its origin sees it; or the end of another process's thread. */
 final class Life implements Threads.Outcome {
     /** A join from another process, or from this one by ID. */
-    record Joiner(long member, long query) {}
+    record Joiner(long member, long query, boolean wantsResult) {}
 
     private final ThreadId thread;
     private final CountDownLatch done = new CountDownLatch(1);
@@ -29,7 +29,7 @@ final class Life implements Threads.Outcome {
     /** Whether the task of a started thread has come to its end. */
     boolean exited;
 
-    /** The thread that gets this one's interrupts too; see {@link Threads#standInFor}. */
+    /** The thread that gets this one's interrupts too; see {@link Threads#startStandIn}. */
     @Nullable
     Strand standIn;
 

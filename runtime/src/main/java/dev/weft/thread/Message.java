@@ -29,7 +29,7 @@ sealed interface Message extends Writable {
             case 3 -> new Raised(in.varint());
             case 4 -> new Dead(ThreadId.read(in), Dead.Answer.values()[in.u8()], in.count(), in.string());
             case 5 -> new Stopped(ThreadId.read(in), in.bool());
-            case 6 -> new Join(in.varint(), ThreadId.read(in), in.bool());
+            case 6 -> new Join(in.varint(), ThreadId.read(in), in.bool(), in.bool());
             case 7 -> new Joined(in.varint(), Reply.read(in));
             case 8 -> new Unjoin(in.varint(), ThreadId.read(in));
             case 9 -> new AskSaved(Baggage.readNumbers(in));
@@ -248,11 +248,11 @@ sealed interface Message extends Writable {
     }
 
     /** Asks a thread's origin for its outcome, or only whether it is alive. */
-    record Join(long query, ThreadId thread, boolean probe) implements Message {
+    record Join(long query, ThreadId thread, boolean probe, boolean wantsResult) implements Message {
         @Override
         public void write(Out out) {
             thread.write(out.u8(6).varint(query));
-            out.bool(probe);
+            out.bool(probe).bool(wantsResult);
         }
     }
 

@@ -10,11 +10,13 @@ import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.Vitals;
 import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
+import dev.weft.timers.TimerScheduler;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what a member does. Every call is timed; one in about {@value #SAMPLE} counts towards the hottest objects. */
@@ -26,6 +28,7 @@ final class Meters {
     private final Strands strands;
     private final Cells cells;
     private final QueueReports queueReports;
+    private final Supplier<TimerScheduler> timers;
     private final CallTimes methods = new CallTimes();
     private final Histogram callTimes = new Histogram();
     private final Histogram threadTimes = new Histogram();
@@ -42,11 +45,12 @@ final class Meters {
     private long savesWithHolder;
     private int untilSample = 1;
 
-    Meters(Site site, Strands strands, Cells cells, QueueReports queueReports) {
+    Meters(Site site, Strands strands, Cells cells, QueueReports queueReports, Supplier<TimerScheduler> timers) {
         this.site = site;
         this.strands = strands;
         this.cells = cells;
         this.queueReports = queueReports;
+        this.timers = timers;
         called = new Tally(site.loop.nanoTime());
         contended = new Tally(site.loop.nanoTime());
     }
@@ -174,6 +178,9 @@ final class Meters {
             case THREADS_PRESENT -> strands.size();
             case OBJECTS_IN_HEAP -> cells.all().size();
             case UNRELEASED_SAVES -> savesWithHolder;
+            case TIMERS_FIRED -> timers.get().fired();
+            case TIMER_FAILURES -> timers.get().failed();
+            case TIMER_WAKE_UPS -> timers.get().waiting();
             case LEASED -> site.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
+import dev.weft.spi.Attempts;
 import dev.weft.thread.Message.Join;
 import dev.weft.thread.Message.Joined;
 import dev.weft.thread.Message.Unjoin;
@@ -80,6 +81,18 @@ final class Origin {
         Strand started = spawn(name, strand -> task);
         started.waitedMillis = (int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI);
         return Objects.requireNonNull(started.life);
+    }
+
+    /** See {@link Threads#startStandIn}. */
+    Life startStandIn(Strand caller, String name, Callable<?> task, Function<Threads.Outcome, byte[]> outcomeEncoder) {
+        caller.checkAlive();
+        Life life = start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, joinedNanos);
+        Objects.requireNonNull(caller.life).standIn = strands.get(life.thread());
+        return life;
+    }
+
+    static boolean wasInterrupted(Strand strand) {
+        return strand.raised.length > 0;
     }
 
     /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */
@@ -188,16 +201,6 @@ final class Origin {
         }
     }
 
-    /** See {@link Threads#standInFor}. */
-    boolean standIn(Strand standIn, ThreadId thread) {
-        Strand strand = strands.get(thread);
-        if (strand == null || strand.death != null || strand.raised.length > 0) {
-            return false;
-        }
-        Objects.requireNonNull(strand.life).standIn = standIn;
-        return true;
-    }
-
     /** Null if the thread is not remembered. */
     @Nullable
     Life find(ThreadId thread) {
@@ -211,7 +214,7 @@ final class Origin {
 
     void join(long from, Join join) {
         Life life = find(join.thread());
-        Life.Joiner joiner = new Life.Joiner(from, join.query());
+        Life.Joiner joiner = new Life.Joiner(from, join.query(), join.wantsResult());
         if (join.probe()) {
             site.send(from, new Joined(join.query(), Reply.of(life != null && !life.isDone())));
         } else if (life == null) {
@@ -233,7 +236,7 @@ final class Origin {
     void unjoin(long from, Unjoin unjoin) {
         Strand strand = strands.get(unjoin.thread());
         if (strand != null && strand.life != null && strand.life.joiners != null) {
-            strand.life.joiners.remove(new Life.Joiner(from, unjoin.query()));
+            strand.life.joiners.removeIf(joiner -> joiner.member() == from && joiner.query() == unjoin.query());
         }
     }
 
@@ -243,7 +246,7 @@ final class Origin {
             site.send(
                     joiner.member(),
                     new Joined(joiner.query(), Reply.of(Reply.Kind.FAILED, "" + failure.getMessage())));
-        } else if (encode == null || (life.thrown() == null && life.value() == null)) {
+        } else if (encode == null || !joiner.wantsResult() || (life.thrown() == null && life.value() == null)) {
             site.send(joiner.member(), new Joined(joiner.query(), Reply.DONE));
         } else if (site.expelled() == null) {
             chore(strand -> {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +30,29 @@ final class OtherThreads {
     }
 
     Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
+        return start((origin, triedNanos) -> origin.start(name, task, encoder, triedNanos), () -> false);
+    }
+
+    Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
+        Strand caller = runtime.strand();
+        return start(
+                (origin, _) -> origin.startStandIn(caller, name, task, encoder), () -> Origin.wasInterrupted(caller));
+    }
+
+    /** Makes one start. Under the lock. */
+    private interface Start {
+        Life at(Origin origin, long triedNanos);
+    }
+
+    private Outcome start(Start making, BooleanSupplier needsNoRoom) {
         beforeActingOnAnother();
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            Function<Wiring, Life> start = wiring -> wiring.origin.start(name, task, encoder, tried);
+            Function<Wiring, Life> start = wiring -> making.at(wiring.origin, tried);
             Optional<Life> started = current.await(wiring ->
                             wiring.origin.admits() ? Optional.of(start.apply(wiring)) : Optional.<Life>empty())
-                    .or(() -> startInTurn(asked, start));
+                    .or(() -> startInTurn(asked, start, needsNoRoom));
             if (started.isPresent()) {
                 return started.get();
             }
@@ -49,13 +65,13 @@ final class OtherThreads {
     }
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
-    private Optional<Life> startInTurn(long askedNanos, Function<Wiring, Life> start) {
+    private Optional<Life> startInTurn(long askedNanos, Function<Wiring, Life> start, BooleanSupplier needsNoRoom) {
         StartQueue.Ticket ticket = null;
         try {
             Strand strand = runtime.strand();
             ticket = Wiring.of(strand).origin.waiting
             .new Ticket(strand, askedNanos, () -> start.apply(Wiring.of(strand)));
-            strand.await(ticket);
+            strand.await(ticket.orAtOnceIf(needsNoRoom));
         } catch (ThreadFailedError e) {
             if (ticket == null || ticket.life == null) {
                 beforeActingOnAnother();

@@ -42,6 +42,17 @@ final class StartQueue {
             }
             return over;
         }
+
+        /** The same step, but the start is made out of turn as soon as the condition holds. */
+        BooleanSupplier orAtOnceIf(BooleanSupplier condition) {
+            return () -> {
+                if (!over && condition.getAsBoolean()) {
+                    life = start.get();
+                    over = true;
+                }
+                return over || getAsBoolean();
+            };
+        }
     }
 
     private final Loop loop;
@@ -70,7 +81,7 @@ final class StartQueue {
                 !tickets.isEmpty() && (served < LEAST_IN_A_ROUND || loop.nanoTime() - until < 0);
                 served++) {
             Ticket first = tickets.element();
-            if (first.starter.death == null) {
+            if (!first.over && first.starter.death == null) {
                 if (hasRoom.getAsBoolean()) {
                     first.life = first.start.get();
                 } else if (loop.nanoTime() - first.askedNanos <= Limits.START_WAIT_NANOS) {

@@ -387,11 +387,8 @@ public final class ThreadRuntime implements Threads {
     }
 
     @Override
-    public boolean standInFor(ThreadId thread) {
-        Strand strand = strand();
-        try (var _ = loop.lock()) {
-            return Wiring.of(strand).origin.standIn(strand, thread);
-        }
+    public Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
+        return others.startStandIn(name, task, encoder);
     }
 
     @Override

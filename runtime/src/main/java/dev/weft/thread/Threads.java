@@ -103,8 +103,8 @@ public interface Threads {
     /** Stores the key in its object's shard. The thread's later releases depend on that record. */
     void keepWakeUp(WakeUpKey key);
 
-    /** See {@link dev.weft.spi.Backend#standInFor}. */
-    boolean standInFor(ThreadId thread);
+    /** See {@link dev.weft.spi.Backend#startStandIn}. */
+    Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder);
 
     boolean exists(Ref ref);
 

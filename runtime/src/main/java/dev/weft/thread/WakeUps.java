@@ -119,7 +119,7 @@ final class WakeUps implements TimerHost {
         }
 
         void ask(boolean probe) {
-            Joins.Query asked = joins.ask(thread, probe);
+            Joins.Query asked = probe ? joins.ask(thread, true) : joins.askEnd(thread);
             query = asked;
             // The loop runs what follows, since a failure in a stage of a future would go unseen.
             var _ = asked.reply()

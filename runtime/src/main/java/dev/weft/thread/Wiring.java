@@ -21,6 +21,7 @@ import dev.weft.thread.Message.Return;
 import dev.weft.thread.Message.Stopped;
 import dev.weft.thread.Message.TellSaved;
 import dev.weft.thread.Message.Unjoin;
+import dev.weft.timers.TimerScheduler;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ final class Wiring implements Upcalls {
         loans = new Loans(site, cells, causality, writer, this::reportToBarrier);
 
         QueueReports queueReports = new QueueReports(loop, (to, report) -> site.send(to, Links.Lane.URGENT, report));
-        meters = new Meters(site, strands, cells, queueReports);
+        meters = new Meters(site, strands, cells, queueReports, this::timers);
 
         watches = new Watches(loop, app);
         updates = new Updates(site, app, cells);
@@ -292,6 +293,10 @@ final class Wiring implements Upcalls {
 
     private void giveBack(Cell cell) {
         loans.giveBack(cell);
+    }
+
+    private TimerScheduler timers() {
+        return wakeUps.scheduler;
     }
 
     private void wakeUpAdded(Ref key, int shard) {

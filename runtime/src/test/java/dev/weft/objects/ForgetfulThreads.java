@@ -234,7 +234,7 @@ public final class ForgetfulThreads implements Threads {
     }
 
     @Override
-    public boolean standInFor(ThreadId thread) {
+    public Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
         throw new UnsupportedOperationException();
     }
 

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,6 +16,32 @@ import org.junit.jupiter.api.Timeout;
 class StartQueueTest {
     private static final int STARTERS = 300;
     private static final int DEAD = 7;
+
+    @Test
+    void aStartThatNeedsNoRoomPassesTheQueueAndIsMadeOnce() throws InterruptedException {
+        AtomicInteger made = new AtomicInteger();
+        CountDownLatch served = new CountDownLatch(1);
+        try (LoneNode node = new LoneNode()) {
+            node.underLock(wiring -> {
+                Origin origin = wiring.origin;
+                Strand starter = origin.attach();
+                long now = wiring.site.loop.nanoTime();
+                StartQueue.Ticket cancelled = origin.waiting.new Ticket(starter, now, () -> {
+                    made.incrementAndGet();
+                    return origin.start(null, () -> true, _ -> Reply.EMPTY, 0);
+                });
+                assertThat(cancelled.orAtOnceIf(() -> false).getAsBoolean()).isFalse();
+                assertThat(cancelled.orAtOnceIf(() -> true).getAsBoolean()).isTrue();
+                StartQueue.Ticket next = origin.waiting.new Ticket(starter, now, () -> {
+                    served.countDown();
+                    return origin.start(null, () -> true, _ -> Reply.EMPTY, 0);
+                });
+                assertThat(next.getAsBoolean()).isFalse();
+            });
+            served.await();
+        }
+        assertThat(made).hasValue(1);
+    }
 
     @Test
     void waitingStartsAreMadeOnceAndInOrderButNotForTheDead() {

@@ -211,7 +211,7 @@ final class Everywhere {
             try {
                 assertThat(plan.join(EVENTUALLY)).isTrue();
             } catch (ExecutionException e) {
-                assertThat(e).hasMessageContaining("interrupted before attempt 1");
+                assertThat(e).hasMessageContaining("interrupted before its next attempt");
             }
         }
 

@@ -99,7 +99,7 @@ final class Calls {
                     strand.park();
                 }
                 switch (call.state) {
-                    case HERE -> reply = operations.run(strand, call.op, call, payload);
+                    case HERE -> reply = operations.run(call, payload);
                     case CALLED_BACK -> incoming.serve(strand);
                     case FOUND -> prepareAndLeave(call);
                     default -> reply = take(call);

@@ -14,6 +14,24 @@ final class Cell extends Monitor {
     /** Fields that a dead thread may have changed without the monitor. */
     record Stain(Cell cell, long fields) {}
 
+    /**
+     * What the cell's {@link #maker} is doing. Others wait to enter meanwhile.
+     *
+     * <pre>
+     * NOTHING -> CONSTRUCTING, LOADING, DELETING -> NOTHING
+     *            LOADING -> LOAD_CALLING -> NOTHING
+     * </pre>
+     */
+    enum Making {
+        NOTHING,
+        CONSTRUCTING,
+        /** Code that the load runs may call back into the body, and nothing is saved meanwhile. */
+        LOADING,
+        /** The load has called other objects. The body's fields are filled, but for its collections. */
+        LOAD_CALLING,
+        DELETING
+    }
+
     final Ref ref;
     final int shard;
 
@@ -59,15 +77,14 @@ final class Cell extends Monitor {
     /** Void versions are being undone, and nobody may enter. */
     boolean repairing;
 
-    /** Loads or constructs the body, or deletes the object. Others wait to enter. */
+    Making making = Making.NOTHING;
+
+    /** Null exactly while nothing is being made. */
     @Nullable
     Strand maker;
 
-    /** The maker is loading the body. Code that this runs may call back into it, and nothing is saved meanwhile. */
-    boolean loading;
-
-    /** Loading has called other objects, so it is costly, and the body's fields are filled but for its collections. */
-    boolean loadCalled;
+    /** Its load has called other objects, so the body is worth keeping. */
+    boolean costlyToLoad;
 
     /** Turns the state into bytes or back. There is one at a time. */
     @Nullable
@@ -141,6 +158,24 @@ final class Cell extends Monitor {
 
     byte @Nullable [] state() {
         return history == null ? null : history.state();
+    }
+
+    void beginMaking(Strand strand, Making what) {
+        maker = strand;
+        making = what;
+        costlyToLoad = false;
+    }
+
+    void loadCallsOut() {
+        making = Making.LOAD_CALLING;
+        costlyToLoad = true;
+        wakeSleepers();
+    }
+
+    void endMaking() {
+        maker = null;
+        making = Making.NOTHING;
+        wakeSleepers();
     }
 
     /** A step that is not yet done. */
@@ -313,7 +348,11 @@ final class Cell extends Monitor {
             strand.await(
                     () -> saver == null || sleep(strand)); // a constructor's task may be just too late for its save
         }
-        return history != null && body != null && busy != strand && !loading;
+        return history != null
+                && body != null
+                && busy != strand
+                && making != Making.LOADING
+                && making != Making.LOAD_CALLING;
     }
 
     boolean maySave(Frame frame) {

@@ -131,7 +131,7 @@ final class Cells {
     }
 
     private void keepOrDrop(Cell cell, int bytes) {
-        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.loadCalled && !causality.isHot(cell.shard, cell.ref)) {
+        if (bytes < COSTLY_BYTES && !cell.exposed && !cell.costlyToLoad && !causality.isHot(cell.shard, cell.ref)) {
             drop(cell);
             return;
         }

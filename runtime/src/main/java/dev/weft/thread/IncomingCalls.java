@@ -127,9 +127,7 @@ final class IncomingCalls {
         try {
             byte[] payload = pieces.whole(strand, call.op, message.payload());
             strand.await(call);
-            reply = call.isHere()
-                    ? operations.run(strand, call.op, call, payload)
-                    : Reply.of(Reply.Kind.MOVED, call.owner);
+            reply = call.isHere() ? operations.run(call, payload) : Reply.of(Reply.Kind.MOVED, call.owner);
         } catch (RuntimeException | Error e) {
             reply = refusal(strand, e);
         } finally {

@@ -182,7 +182,7 @@ public final class ThreadRuntime implements Threads {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         strand.checkAlive();
-        Wiring.of(strand).operations.calling(strand);
+        BodyMaker.calling(strand);
         if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
@@ -203,7 +203,7 @@ public final class ThreadRuntime implements Threads {
             }
             cell = use(strand, ref, body);
             if (cell != null) {
-                frame = here.operations.begin(strand, cell);
+                frame = here.entries.begin(strand, cell);
                 frame.visiting = true;
             }
             return frame;
@@ -230,7 +230,7 @@ public final class ThreadRuntime implements Threads {
     public void leave(Frame visit) {
         Strand strand = visit.strand;
         try {
-            Wiring.of(strand).operations.end(visit);
+            Wiring.of(strand).frames.end(visit);
             Wiring.of(strand).loans.awaitStamp(strand, visit.cell);
         } finally {
             comeBack(strand, visit.cell);

@@ -42,7 +42,8 @@ final class Wiring implements Upcalls {
     final Origin origin;
     final Joins joins;
     final Interrupts interrupts;
-    final Operations operations;
+    final Entries entries;
+    final Frames frames;
     final Calls calls;
     final Holds holds;
     final WakeUps wakeUps;
@@ -102,22 +103,12 @@ final class Wiring implements Upcalls {
         pieces = new Pieces(loop, site, strands, member -> site.expelled() != null || site.isGone(member));
         ShardOperations shardOperations =
                 new ShardOperations(site, app, cells, loans, exports, writer, this::wakeUpAdded);
-        operations = new Operations(
-                site,
-                app,
-                strands,
-                cells,
-                loans,
-                causality,
-                monitors,
-                saves,
-                unlocked,
-                rollbacks,
-                shardOperations,
-                meters);
+        frames = new Frames(app, cells, loans, unlocked, rollbacks, meters);
+        entries = new Entries(causality, monitors, unlocked, new BodyMaker(site, app, saves, frames));
+        Operations operations =
+                new Operations(site, app, strands, entries, frames, monitors, saves, undoing, shardOperations);
         Heads heads = new Heads(site, ledger, causality, notices, heartbeats, interrupts, fence);
         Owners owners = new Owners(site, cells, loans);
-        Frames frames = new Frames(loans, unlocked, meters);
         incoming = new IncomingCalls(site, app, strands, owners, heads, pieces, operations, joins, queueReports);
         calls = new Calls(site, app, owners, heads, pieces, frames, operations, incoming);
         holds = new Holds(loop, calls, monitors, unlocked);

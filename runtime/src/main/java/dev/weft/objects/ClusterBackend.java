@@ -63,10 +63,13 @@ final class ClusterBackend implements Backend {
     @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         ClassInits.requireNone();
-        Objects.requireNonNull(task, "task");
-        Callable<V> body = space.contexts == null ? task : space.contexts.inheritedBy(name, task);
-        Threads.Outcome outcome = threads.start(name, body, encoder);
+        Threads.Outcome outcome = threads.start(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
+    }
+
+    private <V> Callable<V> withContext(@Nullable String name, Callable<V> task) {
+        Objects.requireNonNull(task, "task");
+        return space.contexts == null ? task : space.contexts.inheritedBy(name, task);
     }
 
     private byte[] encode(Threads.Outcome outcome) {
@@ -92,7 +95,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public <V> LogicalThread<V> startStandIn(String name, Callable<V> task) {
-        Threads.Outcome outcome = threads.startStandIn(name, task, encoder);
+        Threads.Outcome outcome = threads.startStandIn(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
 

@@ -53,8 +53,10 @@ The safety argument is at the top of `objects.Parts`.
   the save that ends its claim. So a refusal is first checked against the live state.
 - **`invokeAll` and `invokeAny` were never known as tasks.** Their writes had been saved only by luck, and the barrier
   refused them. Serializable method references, which had no bridge, hid their calls too.
-- **Caches in shared values** are refused unless their field is transient. No test of a method's shape can tell
-  `if (hash == 0) hash = …` from `if (id == 0) id = next()`, and a wrong guess loses a write.
+- **Caches in shared values.** No test of a method's shape can tell `if (hash == 0) hash = …` from `if (id == 0) id = next()`,
+  and a wrong guess loses a write. At first only transient fields counted, so printing a constant `MediaType` was refused. Now a
+  getter's store also passes if the field has `@LazyInit`, or is the hash of a class with `equals`: both promise a result that can be
+  made again. The annotation alone is not enough, since Guava's futures put it on fields that their constructors set.
 
 ## Cost
 

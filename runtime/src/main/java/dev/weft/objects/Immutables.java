@@ -34,7 +34,8 @@ public final class Immutables {
             java.time.Instant java.time.Duration java.time.Period java.time.LocalDate java.time.LocalTime
             java.time.LocalDateTime java.time.OffsetTime java.time.OffsetDateTime java.time.ZonedDateTime java.time.Year
             java.time.YearMonth java.time.MonthDay java.time.ZoneId java.time.ZoneOffset java.time.ZoneRegion
-            java.time.format.DateTimeFormatter""".split("\\s+"));
+            java.time.format.DateTimeFormatter java.io.File java.net.Inet4Address java.net.Inet6Address
+            java.net.InetSocketAddress""".split("\\s+"));
 
     private static final List<Class<?>> CONSTANT_KINDS = List.of(
             Enum.class,

@@ -4,6 +4,7 @@ import dev.weft.PerProcess;
 import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
 import dev.weft.values.reflect.Fields;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -107,7 +108,8 @@ public final class Statics {
         }
         Object value = Fields.read(field, null);
         if (value == null
-                || (field.getType().isArray() && Modifier.isPrivate(field.getModifiers()))
+                || (field.getType().isArray()
+                        && (Modifier.isPrivate(field.getModifiers()) || Array.getLength(value) == 0))
                 || Immutables.isImmutable(value)) {
             return true;
         }

@@ -190,18 +190,10 @@ final class ChangeSites {
             return null;
         }
         FieldInfo field = field(access);
-        if (field == null || !field.is(ClassFile.ACC_TRANSIENT)) {
-            return CHANGING;
+        if (field != null && CacheStores.fillsCache(site.owner.model, site.method, field)) {
+            return null;
         }
-        return fillsCache(field) ? null : "changingTransient";
-    }
-
-    /** A transient field that its own getter sets holds a view or a hash code, even where such fields are saved. */
-    private boolean fillsCache(FieldInfo field) {
-        MethodTypeDesc type = site.method.methodTypeSymbol();
-        return type.parameterCount() == 0
-                && type.returnType().equals(field.type())
-                && (!field.type().isPrimitive() || site.isNamed("hashCode"));
+        return field != null && field.is(ClassFile.ACC_TRANSIENT) ? "changingTransient" : CHANGING;
     }
 
     /** Whether the first operand has been nowhere but on the stack since it was made. */

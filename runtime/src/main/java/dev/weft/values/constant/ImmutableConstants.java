@@ -150,7 +150,7 @@ final class ImmutableConstants {
 
         @Override
         public @Nullable Object[] write(Object value, WriteContext writer) {
-            throw new IllegalStateException("its class's kind writes");
+            throw new IllegalStateException("its class's codec writes");
         }
 
         @Override

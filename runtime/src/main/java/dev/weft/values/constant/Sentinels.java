@@ -38,7 +38,8 @@ final class Sentinels implements ConstantFinder {
         @Override
         protected IdentityHashMap<Object, TypeCodec> computeValue(Class<?> type) {
             IdentityHashMap<Object, TypeCodec> constants = new IdentityHashMap<>();
-            for (Class<?> level = type; classes.isApplication(level); level = level.getSuperclass()) {
+            // An interface has no superclass.
+            for (Class<?> level = type; level != null && classes.isApplication(level); level = level.getSuperclass()) {
                 for (Field field : level.getDeclaredFields()) {
                     Object value = maybeSentinel(field);
                     if (value != null) {

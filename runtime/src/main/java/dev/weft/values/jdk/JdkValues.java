@@ -20,7 +20,11 @@ import java.io.File;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.Timestamp;
@@ -73,6 +77,10 @@ final class JdkValues {
                         (v, w) -> w.text(classes.requireNamed(v).getName()),
                         (in, r) -> classes.classNamed(Text.read(in)));
             case "java.net.URI" -> text(name, URI::toString, URI::create);
+            case "java.net.Inet4Address", "java.net.Inet6Address" ->
+                value(name, (InetAddress v, WriteContext w) -> writeAddress(v, w), (in, r) -> readAddress(in));
+            case "java.net.InetSocketAddress" ->
+                value(name, JdkValues::writeSocketAddress, (in, r) -> readSocketAddress(in));
             case "java.io.File" -> text(name, File::getPath, File::new);
             case "java.nio.file.Path" -> text(name, JdkValues::pathName, Path::of);
             case "java.nio.charset.Charset" -> text(name, Charset::name, Charset::forName);
@@ -255,5 +263,42 @@ final class JdkValues {
 
     private static Locale readLocale(In in) {
         return in.bool() ? Locale.of(in.string(), in.string(), in.string()) : Locale.forLanguageTag(in.string());
+    }
+
+    /** Neither this nor its reader looks anything up. Only toString gives the host's name without doing so. */
+    private static void writeAddress(InetAddress address, WriteContext writer) {
+        String text = address.toString();
+        writer.text(text.substring(0, text.lastIndexOf('/')));
+        writer.out().bytes(address.getAddress()).varint(address instanceof Inet6Address six ? six.getScopeId() : 0);
+    }
+
+    private static InetAddress readAddress(In in) {
+        String name = Text.read(in);
+        String host = name.isEmpty() ? null : name;
+        byte[] bytes = in.bytes();
+        int scope = in.count();
+        try {
+            return bytes.length == Integer.BYTES
+                    ? InetAddress.getByAddress(host, bytes)
+                    : Inet6Address.getByAddress(host, bytes, scope == 0 ? -1 : scope);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("malformed input: an address of " + bytes.length + " bytes", e);
+        }
+    }
+
+    private static void writeSocketAddress(InetSocketAddress address, WriteContext writer) {
+        writer.out().bool(address.isUnresolved());
+        if (address.isUnresolved()) {
+            writer.text(address.getHostString());
+        } else {
+            writeAddress(address.getAddress(), writer);
+        }
+        writer.out().varint(address.getPort());
+    }
+
+    private static InetSocketAddress readSocketAddress(In in) {
+        return in.bool()
+                ? InetSocketAddress.createUnresolved(Text.read(in), in.count())
+                : new InetSocketAddress(readAddress(in), in.count());
     }
 }

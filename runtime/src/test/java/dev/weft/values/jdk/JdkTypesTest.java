@@ -9,6 +9,8 @@ import java.io.File;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -143,6 +145,12 @@ class JdkTypesTest {
                 java.math.MathContext.DECIMAL64,
                 new UUID(1, -2),
                 URI.create("urn:weft:a%20b"),
+                InetAddress.getLoopbackAddress(),
+                InetAddress.ofLiteral("192.0.2.7"),
+                InetAddress.ofLiteral("2001:db8::1"),
+                InetAddress.ofLiteral("fe80::1%3"),
+                new InetSocketAddress(InetAddress.ofLiteral("192.0.2.7"), 443),
+                InetSocketAddress.createUnresolved("depot.invalid", 80),
                 Path.of("a/b"),
                 new File("a"),
                 StandardCharsets.UTF_16,

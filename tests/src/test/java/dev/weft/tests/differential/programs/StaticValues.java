@@ -17,6 +17,7 @@ import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
+import com.google.common.net.MediaType;
 import com.google.common.primitives.ImmutableIntArray;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -24,6 +25,8 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
 import io.vavr.collection.Vector;
+import java.io.File;
+import java.net.InetSocketAddress;
 import java.time.DayOfWeek;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.eclipse.collections.api.factory.Lists;
 import org.eclipse.collections.api.factory.Maps;
 import org.eclipse.collections.api.map.ImmutableMapIterable;
@@ -105,6 +109,109 @@ public final class StaticValues {
 
     public static Object immutableValuesOfLibrariesAreConstants(Run run) {
         return run.get(Tariff.class, 0).quote() + run.get(Tariff.class, 3).quote();
+    }
+
+    /** Keeps its hash code in a field that is saved. */
+    static final class Code {
+        private final String text;
+        private int hash;
+
+        Code(String text) {
+            this.text = text;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Code code && text.equals(code.text);
+        }
+
+        @Override
+        public int hashCode() {
+            if (hash == 0) {
+                hash = text.hashCode();
+            }
+            return hash;
+        }
+    }
+
+    @Shared
+    static class Formats {
+        static final MediaType REPORT = MediaType.parse("text/x-report; charset=utf-8");
+        static final Code HOME = new Code("home");
+        static final File FOLDER = new File("reports");
+        static final InetSocketAddress PRINTER = InetSocketAddress.createUnresolved("printer.invalid", 631);
+        static final String[] NONE = {};
+
+        private MediaType kept;
+        private InetSocketAddress address;
+
+        synchronized void keep() {
+            kept = Catalogue.SHEET;
+            address = PRINTER;
+        }
+
+        String describe() {
+            return REPORT + " " + REPORT.charset() + REPORT.hashCode() + HOME.hashCode() + FOLDER + NONE.length + kept
+                    + address;
+        }
+    }
+
+    static final class Catalogue {
+        static final MediaType SHEET = MediaType.parse("text/x-sheet");
+
+        private Catalogue() {}
+    }
+
+    /** Of four objects on three nodes, two keep the same value, and so may not change it. */
+    public static Object constantsMayFillTheirCaches(Run run) {
+        List<Formats> all =
+                IntStream.range(0, 4).mapToObj(i -> run.get(Formats.class, i)).toList();
+        all.forEach(Formats::keep);
+        return all.stream().map(Formats::describe).toList();
+    }
+
+    /** Nothing shows that its field is only a cache. */
+    static final class Grade {
+        private int last;
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Grade;
+        }
+
+        @Override
+        public int hashCode() {
+            last = 7;
+            return last;
+        }
+    }
+
+    @Shared
+    static class Grades {
+        static final Grade BEST = new Grade();
+
+        private Set<Grade> given = Set.of();
+
+        synchronized int give() {
+            given = Set.of(BEST);
+            return given.size();
+        }
+    }
+
+    public static Object aSaveMayHashAConstantThatKeepsItsHash(Run run) {
+        return run.get(Grades.class).give();
+    }
+
+    interface Discount {
+        Discount NONE = price -> price;
+        Object UNSET = new Object();
+
+        int apply(int price);
+    }
+
+    public static Object constantsOfAnInterface(Run run) throws Exception {
+        Object[] copies = run.box(1).call(() -> new Object[] {Discount.NONE, Discount.UNSET});
+        return List.of(copies[0] == Discount.NONE, copies[1] == Discount.UNSET);
     }
 
     static final class Handles {

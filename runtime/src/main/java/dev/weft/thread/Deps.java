@@ -16,7 +16,7 @@ final class Deps implements Writable {
 
     private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
 
-    /** Pairs of a {@linkplain #key key} and a stamp, sorted by key. */
+    /** Pairs of a {@linkplain #key(int, int) key} and a stamp, sorted by key. */
     private final long[] pairs;
 
     private final int size;
@@ -35,12 +35,12 @@ final class Deps implements Writable {
     }
 
     static Deps of(int shard, long stamp) {
-        return new Deps(new long[] {key(shard, stamp), stamp}, 1);
+        return new Deps(new long[] {key(shard, Stamp.term(stamp)), stamp}, 1);
     }
 
     /** Entries of one shard and term have the same key. */
-    private static long key(int shard, long stamp) {
-        return (long) shard << 32 | Stamp.term(stamp);
+    static long key(int shard, int term) {
+        return (long) shard << 32 | term;
     }
 
     static Deps read(In in) {
@@ -52,7 +52,7 @@ final class Deps implements Writable {
         long[] pairs = new long[2 * size];
         for (int i = 0; i < pairs.length; i += 2, at += ENTRY_BYTES) {
             pairs[i + 1] = Bytes.i64(in.array(), at + Integer.BYTES);
-            pairs[i] = key(Bytes.i32(in.array(), at), pairs[i + 1]);
+            pairs[i] = key(Bytes.i32(in.array(), at), Stamp.term(pairs[i + 1]));
         }
         return new Deps(pairs, size);
     }
@@ -75,7 +75,7 @@ final class Deps implements Writable {
         for (int i = 0; i < pairs.length; i += 2) {
             int shard = in.count();
             pairs[i + 1] = Stamp.of(in.count(), in.varint());
-            pairs[i] = key(shard, pairs[i + 1]);
+            pairs[i] = key(shard, Stamp.term(pairs[i + 1]));
         }
         return new Deps(pairs, size);
     }
@@ -159,7 +159,7 @@ final class Deps implements Writable {
     Deps beyond(Deps other) {
         int[] at = {0};
         return filter((shard, stamp) -> {
-            long key = key(shard, stamp);
+            long key = key(shard, Stamp.term(stamp));
             while (other.key(at[0]) < key) {
                 at[0]++;
             }

@@ -1,41 +1,24 @@
 package dev.weft.thread;
 
 import dev.weft.model.Stamp;
-import dev.weft.placement.ShardMap;
+import dev.weft.thread.Fates.Fate;
 import dev.weft.thread.Message.AskSaved;
 import dev.weft.thread.Message.TellSaved;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this member knows of the fate of records, in any shard. A record is saved, lost, or not yet either, and the
- * first two are for ever. Only the shard's primary decides. Others hear of it through {@link SaveNotices}, or ask it,
- * and remember.
+ * Lets threads and other members wait for the fate of records. The news comes from this node's own shards, from
+ * {@link SaveNotices}, or from a primary that has been asked.
  */
 final class Ledger {
-    /**
-     * A notice that has not come by now is given up. Links lose nothing, so only a fault makes it worth asking. Under load
-     * the questions would make the next notices later still.
-     */
-    static final long LATE_NANOS = 1_500 * Limits.MILLI;
-
     /** Why a strand waits for records, which decides how soon their primaries are asked. */
     enum Need {
         /** It cannot go on without them, so their batches must leave now. */
         URGENT,
         /** It only keeps clear of records that are slow, which questions would not speed up. */
         PATIENT
-    }
-
-    private enum Fate {
-        SAVED,
-        LOST,
-        OPEN
     }
 
     /** A strand of this member, or else another member, that waits for a record's fate. */
@@ -79,7 +62,7 @@ final class Ledger {
             if (trait == Trait.DOUBTFUL) {
                 return isDoubtful(shard, stamp);
             }
-            Fate fate = fate(shard, stamp);
+            Fate fate = fates.of(shard, stamp);
             return trait == Trait.UNSAVED ? fate != Fate.SAVED : fate == (trait == Trait.LOST ? Fate.LOST : Fate.OPEN);
         }
     }
@@ -94,49 +77,16 @@ final class Ledger {
     private final Site site;
     private final Int2ObjectLinkedOpenHashMap<Watch> watches = new Int2ObjectLinkedOpenHashMap<>();
 
-    /** For each shard, the highest stamp known to be saved. It speaks for its own term only. */
-    private long[] saved = {};
-
-    /** For each shard, the term in this member's view. */
-    private int[] terms = {};
-
-    private long termsEpoch;
+    private final Fates fates;
+    private final FateMessages messages;
+    private final ExpectedNotices expected = new ExpectedNotices();
     private int slowShards;
-
-    /** Counts the changes to what is known here. */
-    private long knowledge = 1;
-
-    /** The last saved stamp of terms that are over, by {@link #termKey}. */
-    private final Long2LongOpenHashMap cuts = new Long2LongOpenHashMap();
-
-    /** The highest stamp known to be saved in terms that {@link #saved} has left behind, by {@link #termKey}. */
-    private final Long2LongOpenHashMap savedEarlier = new Long2LongOpenHashMap();
-
-    /** For each shard: the highest stamp that a peer owes a notice of, and when that head arrived. */
-    private long[] expected = {};
-
-    private long[] expectedAtNanos = {};
-
-    /** For each shard, the highest stamp that a returning head has brought. Its primary has hurried it. */
-    private long[] hurried = {};
-
-    private final Long2ObjectLinkedOpenHashMap<LongArrayList> questions = new Long2ObjectLinkedOpenHashMap<>();
-
-    /** For each peer, the terms to tell it of, as {@link #termKey}s, maybe repeated. */
-    private final Long2ObjectLinkedOpenHashMap<LongArrayList> answers = new Long2ObjectLinkedOpenHashMap<>();
-
-    /** For each shard, the number of the last message that named its present term. */
-    private int[] toldIn = {};
-
-    private int messages;
-    private boolean flushDue;
-    private final Runnable flush = this::flush;
     private Runnable onNews = () -> {};
 
     Ledger(Site site) {
         this.site = site;
-        cuts.defaultReturnValue(-1);
-        readTerms();
+        fates = new Fates(site);
+        messages = new FateMessages(site, fates);
     }
 
     /** Runs whenever some record's fate may have become known. */
@@ -145,12 +95,12 @@ final class Ledger {
     }
 
     Deps unsavedOf(Deps deps) {
-        if (deps.isEmpty() || deps.checkedAt == knowledge) {
+        if (deps.isEmpty() || deps.checkedAt == fates.version()) {
             return deps;
         }
         Deps kept = deps.filter(unsaved);
         if (!kept.isEmpty()) {
-            kept.checkedAt = knowledge;
+            kept.checkedAt = fates.version();
         }
         return kept;
     }
@@ -159,33 +109,8 @@ final class Ledger {
         return records.any(doubtful) ? records.filter(doubtful) : Deps.NONE;
     }
 
-    private Fate fate(int shard, long stamp) {
-        int term = Stamp.term(stamp);
-        if (Stamp.index(stamp) == 0 || (stamp <= saved[shard] && Stamp.term(saved[shard]) == term)) {
-            return Fate.SAVED;
-        }
-        return term == terms[shard] && term >= Stamp.term(saved[shard])
-                ? Fate.OPEN
-                : fateInOtherTerm(shard, term, stamp);
-    }
-
-    private Fate fateInOtherTerm(int shard, int term, long stamp) {
-        long cut = cut(shard, term);
-        if (stamp <= Math.max(cut, savedEarlier.get(termKey(shard, term)))) {
-            return Fate.SAVED;
-        }
-        return cut < 0 ? Fate.OPEN : Fate.LOST;
-    }
-
-    /** The term's last saved stamp, or -1 unless the term is known to be over. */
-    private long cut(int shard, int term) {
-        return site.serves(shard) && term < site.shards().term(shard)
-                ? site.shards().saved(shard, term)
-                : cuts.get(termKey(shard, term));
-    }
-
     private boolean isDoubtful(int shard, long stamp) {
-        if (Stamp.term(stamp) != terms[shard]) {
+        if (!fates.isInPresentTerm(shard, stamp)) {
             return true;
         }
         Watch watch = slowShards == 0 ? null : watches.get(shard);
@@ -210,7 +135,8 @@ final class Ledger {
             for (int i = 0; i < records.size(); i++) {
                 int shard = records.shard(i);
                 long stamp = records.stamp(i);
-                boolean asks = !isExpected(shard, stamp, now) || (need == Need.URGENT && stamp > hurried[shard]);
+                boolean asks =
+                        !isExpected(shard, stamp, now) || (need == Need.URGENT && !expected.isHurried(shard, stamp));
                 Watch watch = watch(shard);
                 watch.watchers.add(new Watcher(stamp, vigil, 0, asks));
                 if (asks) {
@@ -233,59 +159,44 @@ final class Ledger {
 
     /** A head has brought these records, and its sender owes a notice of them. */
     void expect(Deps records, boolean returning) {
-        if (records.isEmpty()) {
-            return;
-        }
-        readTermsIfNew();
-        long now = site.loop.nanoTime();
-        for (int i = 0; i < records.size(); i++) {
-            int shard = records.shard(i);
-            long stamp = records.stamp(i);
-            if (stamp >= expected[shard]) {
-                expected[shard] = stamp;
-                expectedAtNanos[shard] = now;
-            }
-            if (returning && stamp > hurried[shard]) {
-                hurried[shard] = stamp;
-            }
+        if (!records.isEmpty()) {
+            fates.followView();
+            expected.add(records, returning, site.loop.heldNanos());
         }
     }
 
     private boolean isExpected(int shard, long stamp, long now) {
-        return stamp <= expected[shard]
-                && Stamp.term(stamp) == terms[shard]
-                && now - expectedAtNanos[shard] < LATE_NANOS;
+        return expected.isOwed(shard, stamp, now) && fates.isInPresentTerm(shard, stamp);
     }
 
     /** Makes sure that this member will hear of the records. */
     void askUnlessExpected(Deps records, long now) {
         for (int i = 0; i < records.size(); i++) {
             int shard = records.shard(i);
-            long stamp = records.stamp(i);
-            if (!isExpected(shard, stamp, now) && !site.serves(shard) && fate(shard, stamp) == Fate.OPEN) {
-                ask(shard, watch(shard), stamp);
-            }
-        }
-    }
-
-    /** Threads keep clear of the shards of these records until they are decided. */
-    void markSlow(Deps records) {
-        for (int i = 0; i < records.size(); i++) {
-            if (fate(records.shard(i), records.stamp(i)) == Fate.OPEN) {
-                Watch watch = watch(records.shard(i));
-                if (watch.slowStamp == 0) {
-                    watch.slowStamp = records.stamp(i);
-                    slowShards++;
-                }
+            if (!isExpected(shard, records.stamp(i), now) && !site.serves(shard)) {
+                askIfOpen(shard, records.stamp(i));
             }
         }
     }
 
     void askAbout(Deps records) {
         for (int i = 0; i < records.size(); i++) {
-            if (fate(records.shard(i), records.stamp(i)) == Fate.OPEN) {
-                ask(records.shard(i), watch(records.shard(i)), records.stamp(i));
-            }
+            askIfOpen(records.shard(i), records.stamp(i));
+        }
+    }
+
+    private void askIfOpen(int shard, long stamp) {
+        if (fates.of(shard, stamp) == Fate.OPEN) {
+            ask(shard, watch(shard), stamp);
+        }
+    }
+
+    /** Threads keep clear of the shards of these records until they are decided. */
+    void markSlow(Deps records) {
+        for (int i = records.first(open, 0); i < records.size(); i = records.first(open, i + 1)) {
+            Watch watch = watch(records.shard(i));
+            slowShards += watch.slowStamp == 0 ? 1 : 0;
+            watch.slowStamp = Math.max(watch.slowStamp, records.stamp(i));
         }
     }
 
@@ -302,9 +213,7 @@ final class Ledger {
         if (watch.askedOf != primary || stamp > watch.askedStamp || Stamp.term(stamp) != Stamp.term(watch.askedStamp)) {
             watch.askedOf = primary;
             watch.askedStamp = stamp;
-            LongArrayList pairs = post(questions, primary);
-            pairs.add(shard);
-            pairs.add(stamp);
+            messages.ask(primary, shard, stamp);
         }
     }
 
@@ -313,8 +222,8 @@ final class Ledger {
         for (int i = 0; i < pairs.length; i += 2) {
             int shard = (int) pairs[i];
             long stamp = pairs[i + 1];
-            if (site.serves(shard) && fate(shard, stamp) != Fate.OPEN) {
-                answer(from, shard, Stamp.term(stamp));
+            if (site.serves(shard) && fates.of(shard, stamp) != Fate.OPEN) {
+                messages.tell(from, shard, stamp);
             } else if (site.view().shards().primary(shard) == site.self) {
                 watch(shard).watchers.add(new Watcher(stamp, null, from, false));
                 if (site.serves(shard)) {
@@ -324,47 +233,37 @@ final class Ledger {
         }
     }
 
-    private void answer(long member, int shard, int term) {
-        post(answers, member).add(termKey(shard, term));
-    }
-
     /** Sends the peer what is known here of the terms of these records. */
     void tell(long peer, Deps records) {
-        LongArrayList keys = post(answers, peer);
-        for (int i = 0; i < records.size(); i++) {
-            keys.add(termKey(records.shard(i), Stamp.term(records.stamp(i))));
-        }
+        messages.tell(peer, records);
     }
 
     void told(TellSaved tell) {
-        readTermsIfNew();
+        fates.followView();
         long[] pairs = tell.pairs();
         for (int i = 0; i < pairs.length; i += 2) {
             int shard = (int) (pairs[i] >>> 1);
+            long stamp = pairs[i + 1];
             if ((pairs[i] & 1) != 0) {
-                cuts.put(termKey(shard, Stamp.term(pairs[i + 1])), pairs[i + 1]);
-            } else if (pairs[i + 1] <= saved[shard] && Stamp.term(pairs[i + 1]) == Stamp.term(saved[shard])) {
-                continue;
+                fates.learnCut(shard, stamp);
+                learned(shard);
+            } else if (stamp > fates.highestSaved(shard, Stamp.term(stamp))) {
+                fates.learnSaved(shard, stamp);
+                learned(shard);
             }
-            learn(shard, pairs[i + 1]);
         }
     }
 
     /** This node has begun to serve the shard, or has saved more of it. */
     void advanced(int shard) {
         if (site.serves(shard)) {
-            readTermsIfNew();
-            learn(shard, site.shards().saved(shard, site.shards().term(shard)));
+            fates.followView();
+            fates.learnSaved(shard, site.shards().saved(shard, site.shards().term(shard)));
+            learned(shard);
         }
     }
 
-    private void learn(int shard, long stamp) {
-        knowledge++;
-        long older = Math.min(stamp, saved[shard]);
-        saved[shard] = Math.max(stamp, saved[shard]);
-        if (older != 0 && Stamp.term(older) != Stamp.term(saved[shard])) {
-            savedEarlier.mergeLong(termKey(shard, Stamp.term(older)), older, Math::max);
-        }
+    private void learned(int shard) {
         resolve(shard);
         onNews.run();
     }
@@ -375,16 +274,16 @@ final class Ledger {
         if (watch == null) {
             return;
         }
-        if (watch.askedOf != 0 && fate(shard, watch.askedStamp) != Fate.OPEN) {
+        if (watch.askedOf != 0 && fates.of(shard, watch.askedStamp) != Fate.OPEN) {
             watch.askedOf = 0;
         }
-        if (watch.slowStamp != 0 && fate(shard, watch.slowStamp) != Fate.OPEN) {
+        if (watch.slowStamp != 0 && fates.of(shard, watch.slowStamp) != Fate.OPEN) {
             watch.slowStamp = 0;
             slowShards--;
         }
         while (!watch.watchers.isEmpty()) {
             Watcher first = watch.watchers.element();
-            Fate fate = fate(shard, first.stamp);
+            Fate fate = fates.of(shard, first.stamp);
             SaveWait vigil = first.vigil;
             if (fate == Fate.OPEN) {
                 if (first.asks) {
@@ -395,7 +294,7 @@ final class Ledger {
             watch.watchers.remove();
             if (vigil == null) {
                 if (site.serves(shard)) {
-                    answer(first.member, shard, Stamp.term(first.stamp));
+                    messages.tell(first.member, shard, first.stamp);
                 }
             } else if (vigil.decided(fate == Fate.LOST)) {
                 vigil.strand.vigil = null;
@@ -404,30 +303,9 @@ final class Ledger {
         }
     }
 
-    private void readTermsIfNew() {
-        if (site.view().epoch() != termsEpoch) {
-            readTerms();
-        }
-    }
-
-    private void readTerms() {
-        ShardMap map = site.view().shards();
-        knowledge++;
-        termsEpoch = site.view().epoch();
-        if (terms.length != map.count()) {
-            saved = new long[map.count()];
-            terms = new int[map.count()];
-            expected = new long[map.count()];
-            expectedAtNanos = new long[map.count()];
-            hurried = new long[map.count()];
-            toldIn = new int[map.count()];
-        }
-        Arrays.setAll(terms, map::term);
-    }
-
     /** A question may have gone to a node that has lost the shard since, even if it has it again now. */
     void viewChanged() {
-        readTermsIfNew();
+        fates.followView();
         for (int shard : watches.keySet().toIntArray()) {
             Watch watch = watches.get(shard);
             if (site.view().shards().primary(shard) != site.self) {
@@ -456,7 +334,7 @@ final class Ledger {
             Watch watch = watches.get(shard);
             watch.watchers.removeIf(watcher -> watcher.vigil != null && isOver(watcher.vigil, shard, now));
             for (Watcher watcher : watch.watchers) {
-                if (watcher.vigil != null && now - watcher.vigil.sinceNanos > LATE_NANOS) {
+                if (watcher.vigil != null && now - watcher.vigil.sinceNanos > ExpectedNotices.LATE_NANOS) {
                     ask(shard, watch, watcher.stamp);
                 }
             }
@@ -477,53 +355,5 @@ final class Ledger {
             vigil.strand.kill("a write on " + where + " that it depends on is not saved after 4 s");
         }
         return vigil.strand.death != null;
-    }
-
-    private LongArrayList post(Long2ObjectLinkedOpenHashMap<LongArrayList> box, long member) {
-        if (!flushDue) {
-            flushDue = true;
-            site.loop.atBatchEnd(flush);
-        }
-        return box.computeIfAbsent(member, _ -> new LongArrayList());
-    }
-
-    private void flush() {
-        flushDue = false;
-        while (!questions.isEmpty()) {
-            site.send(
-                    questions.firstLongKey(),
-                    new AskSaved(questions.removeFirst().toLongArray()));
-        }
-        while (!answers.isEmpty()) {
-            long peer = answers.firstLongKey();
-            long[] pairs = news(answers.removeFirst());
-            if (pairs.length > 0) {
-                site.send(peer, new TellSaved(pairs));
-            }
-        }
-    }
-
-    /** The pairs of a {@link TellSaved} about these terms. */
-    private long[] news(LongArrayList keys) {
-        messages++;
-        LongArrayList pairs = new LongArrayList(2 * Math.min(keys.size(), saved.length));
-        for (int i = 0; i < keys.size(); i++) {
-            long key = keys.getLong(i);
-            int shard = (int) (key >>> 32);
-            int term = (int) key;
-            boolean newest = term == Stamp.term(saved[shard]);
-            long cut = newest && term == terms[shard] ? -1 : cut(shard, term);
-            long stamp = cut >= 0 ? cut : newest ? saved[shard] : savedEarlier.get(key);
-            if (stamp != 0 && !(newest && toldIn[shard] == messages)) {
-                toldIn[shard] = newest ? messages : toldIn[shard];
-                pairs.add(2L * shard + (cut >= 0 ? 1 : 0));
-                pairs.add(stamp);
-            }
-        }
-        return pairs.toLongArray();
-    }
-
-    private static long termKey(int shard, int term) {
-        return (long) shard << 32 | term;
     }
 }

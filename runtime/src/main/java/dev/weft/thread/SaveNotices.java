@@ -12,19 +12,8 @@ import java.util.List;
  * <p>A notice waits only for those that were owed before it, so notices cannot wait for each other in a ring.
  */
 final class SaveNotices {
-    /** A link that has carried a head this recently is likely to carry another, with which a notice shares a packet. */
-    private static final long BUSY_NANOS = 20 * Limits.MILLI;
-
-    /** Heads this close together are probably one caller's loop. */
-    private static final long BURST_NANOS = 2 * Limits.MILLI;
-
-    /** Over how many heads the share that found a busy link is averaged. */
-    private static final double RECENT_HEADS = 64;
-
     /** Far above a save's usual time, even on full machines. */
     private static final long SLOW_NANOS = 150 * Limits.MILLI;
-
-    private static final int LINK_SLOTS = 1024;
 
     private static final class Notice {
         final long peer;
@@ -33,6 +22,8 @@ final class SaveNotices {
 
         /** This many of the first entries are known to be decided. */
         int decided;
+
+        boolean markedSlow;
 
         Notice(long peer, Deps deps, long sinceNanos) {
             this.peer = peer;
@@ -46,10 +37,7 @@ final class SaveNotices {
     private final List<Notice> owed = new ArrayList<>();
     private final Runnable sendDecided = this::sendDecided;
 
-    /** When a head last left for a peer. Peers share slots by hash, since only speed depends on it. */
-    private final long[] lastSentNanos = new long[LINK_SLOTS];
-
-    private double busyShare;
+    private final LinkUse linkUse = new LinkUse();
     private boolean due;
 
     SaveNotices(Loop loop, Ledger ledger) {
@@ -60,9 +48,8 @@ final class SaveNotices {
 
     /** A head leaves for the peer with these dependencies. */
     void sent(long peer, Deps deps) {
-        long now = loop.nanoTime();
-        busyShare += ((wasUsedWithin(peer, now, BUSY_NANOS) ? 1 : 0) - busyShare) / RECENT_HEADS;
-        lastSentNanos[slot(peer)] = now;
+        long now = loop.heldNanos();
+        linkUse.headLeft(peer, now);
         if (!deps.isEmpty()) {
             owed.add(new Notice(peer, deps, now));
             ledger.askUnlessExpected(deps, now);
@@ -72,18 +59,9 @@ final class SaveNotices {
         }
     }
 
-    /** False if this member's heads mostly take a few busy links, or if one has only just taken this. */
+    /** Whether a notice to the peer would probably need a packet of its own. */
     boolean isQuiet(long peer) {
-        return busyShare < 0.75 && !wasUsedWithin(peer, loop.nanoTime(), BURST_NANOS);
-    }
-
-    private boolean wasUsedWithin(long peer, long now, long nanos) {
-        long last = lastSentNanos[slot(peer)];
-        return last != 0 && now - last < nanos;
-    }
-
-    private static int slot(long peer) {
-        return Long.hashCode(peer) & (LINK_SLOTS - 1);
+        return linkUse.isQuiet(peer, loop.heldNanos());
     }
 
     private void heardNews() {
@@ -118,8 +96,11 @@ final class SaveNotices {
         int late = 0;
         for (int i = 0; i < owed.size() && now - owed.get(i).sinceNanos > SLOW_NANOS; i++) {
             Notice notice = owed.get(i);
-            ledger.markSlow(notice.deps);
-            if (now - notice.sinceNanos > Ledger.LATE_NANOS) {
+            if (!notice.markedSlow) {
+                notice.markedSlow = true;
+                ledger.markSlow(notice.deps);
+            }
+            if (now - notice.sinceNanos > ExpectedNotices.LATE_NANOS) {
                 late++;
                 ledger.tell(notice.peer, notice.deps);
                 ledger.askAbout(notice.deps);

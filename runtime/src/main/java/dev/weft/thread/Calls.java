@@ -192,6 +192,7 @@ final class Calls {
     /** Null if the operation must be tried again. */
     private @Nullable Reply take(Outgoing call) {
         app.context().update(call.strand.context);
+        call.strand.context = Reply.EMPTY; // a member that carries no context must not send those changes on
         Reply reply = pieces.whole(call.strand, call.op, Objects.requireNonNull(call.reply));
         if (reply.kind() == Reply.Kind.REFUSED) {
             throw new RefusedError(reply.text());

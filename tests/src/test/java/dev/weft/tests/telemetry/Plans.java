@@ -1,6 +1,7 @@
 package dev.weft.tests.telemetry;
 
 import dev.weft.LogicalThread;
+import dev.weft.Retry;
 import dev.weft.Session;
 import dev.weft.Weft;
 import dev.weft.tests.telemetry.Stop.Seen;
@@ -47,9 +48,30 @@ final class Plans {
         System.out.println("route " + traced("acme", plans::route));
         System.out.println("queue " + traced("queue", plans::queueAndFail));
         traced("blocks", plans::blocksAndConstructors);
+        traced(
+                "retry",
+                expected -> require(
+                        expected,
+                        Weft.start(Retry.DEFAULT, plans.stops.getFirst()::look).join()));
         traced("changes", plans::changesComeBack);
         traced("large", plans::largeEntriesStayBehind);
         plans.nothingLeaks();
+    }
+
+    /** A client that lacks the module, while the nodes have it. */
+    static final class WithoutTheModule {
+        private WithoutTheModule() {}
+
+        public static void main(String[] args) throws Exception {
+            try (Session _ = Weft.connect(Path.of(args[0]))) {
+                Stop stop = Weft.get(Stop.class, "plain");
+                stop.run(() -> {
+                    MDC.put("request", "1");
+                    return null;
+                });
+                require(NOTHING, stop.look());
+            }
+        }
     }
 
     private interface Plan {

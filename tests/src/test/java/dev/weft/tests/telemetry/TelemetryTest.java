@@ -76,16 +76,7 @@ class TelemetryTest {
 
     @Test
     void anEmbeddedClientTracesWithAnSdkThatConfiguresItself() throws Exception {
-        String classPath = Stream.concat(APP.stream(), Stream.of(TestCluster.locationOf(Weft.class)))
-                .map(Path::toString)
-                .collect(Collectors.joining(File.pathSeparator));
-        ProcessBuilder java = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-javaagent:" + Installation.current().app("weft-agent"),
-                "-cp",
-                classPath,
-                Plans.class.getName(),
-                cluster.dir().toString());
+        ProcessBuilder java = embedded(Plans.class, APP);
         java.environment().put("OTEL_JAVA_GLOBAL_AUTOCONFIGURE_ENABLED", "true");
         java.environment().put("OTEL_EXPORTER_OTLP_PROTOCOL", "http/protobuf");
         java.environment().put("OTEL_EXPORTER_OTLP_ENDPOINT", collector.url());
@@ -127,6 +118,28 @@ class TelemetryTest {
                     .doesNotContain(trace, "acme");
             assertThat(collector.await(trace, 3)).extracting(Span::name).contains("Stop.describe");
         }
+    }
+
+    @Test
+    void aClientWithoutTheModulePassesNothingFromOneCallToTheNext() throws Exception {
+        List<Path> jars =
+                APP.stream().filter(jar -> !jar.endsWith("weft-telemetry.jar")).toList();
+        try (Command client = Command.start(embedded(Plans.WithoutTheModule.class, jars))) {
+            assertThat(client.awaitExit()).as(client::output).isZero();
+        }
+    }
+
+    private static ProcessBuilder embedded(Class<?> main, List<Path> jars) {
+        String classPath = Stream.concat(jars.stream(), Stream.of(TestCluster.locationOf(Weft.class)))
+                .map(Path::toString)
+                .collect(Collectors.joining(File.pathSeparator));
+        return new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-javaagent:" + Installation.current().app("weft-agent"),
+                "-cp",
+                classPath,
+                main.getName(),
+                cluster.dir().toString());
     }
 
     private static String trace(Command client, String prefix) throws InterruptedException {

@@ -58,12 +58,13 @@ final class Slab {
         }
     }
 
-    /** Appends the whole cell to the buffer. */
+    /** Replaces what the buffer holds with the whole cell. */
     void read(int index, Out into) {
         int page = index / cellsPerPage;
+        into.truncate(0);
         into.reserve(cellBytes);
-        blocks[page].get(offset(page, index), into.array(), into.size(), cellBytes);
-        into.truncate(into.size() + cellBytes);
+        blocks[page].get(offset(page, index), into.array(), 0, cellBytes);
+        into.truncate(cellBytes);
     }
 
     void write(int index, Out from) {

@@ -1,7 +1,5 @@
 package dev.weft.store;
 
-import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -24,7 +22,6 @@ final class TableScan implements Store.Scan {
     private final ArrayDeque<Slice> parts = new ArrayDeque<>();
 
     private final Out buffer = new Out();
-    private final In cell = new In(Bytes.NONE);
 
     @SuppressWarnings("unused") // keeps the compiler from dropping the reads
     private int sink;
@@ -118,12 +115,7 @@ final class TableScan implements Store.Scan {
             section.varint(large.value().length());
             return large.value();
         }
-        int start = section.size();
         table.cells.read(address, section);
-        cell.reset(section.array(), start, section.size() - start);
-        cell.skip(cell.count());
-        cell.skip(cell.count());
-        section.truncate(cell.position());
         return null;
     }
 

@@ -92,14 +92,14 @@ class TableTest {
     void memoryFollowsTheLiveDataAsValuesGrowAndCopiesGo() {
         for (int length = 20; length <= 200; length += 20) {
             for (int key = 0; key < 20_000; key++) {
-                put(copy, ref(key), new byte[length]);
+                put(copy, ref(key), bytes(random, length));
             }
         }
         long taken = store.offHeapBytes();
         assertThat(taken).isBetween(copy.bytes(), copy.bytes() * 5 / 4);
         store.drop(0);
         for (int key = 0; key < 20_000; key++) {
-            put(backup, ref(key), new byte[200]);
+            put(backup, ref(key), bytes(random, 200));
         }
         assertThat(store.offHeapBytes()).isEqualTo(taken);
     }

@@ -20,8 +20,8 @@ public final class HeapKeeper {
 
     private static final long LONGEST_REST_NANOS = 12_000_000_000L;
 
-    /** Growth by this much more ends a rest. */
-    private static final long REST_BYTES = 256 << 20;
+    /** In a rest the heap may grow by this much, however little is live. */
+    private static final long REST_BYTES = 192 << 20;
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -53,8 +53,9 @@ public final class HeapKeeper {
 
     /** It looks again when half of the room that is left should be gone, so an idle process seldom wakes. */
     private static void awaitGrowth(long liveBytes, long restNanos) {
-        // Nodes under one load fill up together, and would take all of a machine's cores at once.
-        double spread = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
+        // Nodes under one load would fill up together, and take all of a machine's cores at once. The spread is narrow,
+        // since a heap stays as large as it has ever been.
+        double spread = ThreadLocalRandom.current().nextDouble(0.85, 1);
         long start = System.nanoTime();
         long live = liveBytes;
         long before = used();
@@ -63,7 +64,7 @@ public final class HeapKeeper {
             long used = used();
             live = Math.min(live, used);
             boolean resting = System.nanoTime() - start < spread * restNanos;
-            double room = live + spread * (Math.max(LEAST_GROWTH_BYTES, live) + (resting ? REST_BYTES : 0)) - used;
+            double room = live + spread * Math.max(live, resting ? REST_BYTES : LEAST_GROWTH_BYTES) - used;
             if (room <= 0) {
                 return;
             }

@@ -26,6 +26,9 @@ public final class Rehearsal implements AutoCloseable {
     /** Woven like an application's, with the classes nested in it. */
     public static final String UNDERSTUDY = "dev.weft.rehearsal.Understudy";
 
+    /** The understudy's last line, as a client of a real cluster. */
+    public static final String DONE = "done";
+
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -54,6 +57,7 @@ public final class Rehearsal implements AutoCloseable {
     @Override
     public void close() {
         OVER.join();
+        ProtocolClasses.initialiseIfWanted();
     }
 
     static void run(Loop loop) throws Exception {

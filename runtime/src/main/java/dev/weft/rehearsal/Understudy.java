@@ -71,6 +71,7 @@ public class Understudy {
                 // A slow machine may take longer over the crash than a call waits.
             }
         }
+        System.out.println(Rehearsal.DONE);
     }
 
     private static void load() {

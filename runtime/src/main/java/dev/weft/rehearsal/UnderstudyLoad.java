@@ -22,11 +22,15 @@ public class UnderstudyLoad {
     private static final int LIVE_THREADS = 600;
     private static final int KEYS = 2_000;
     private static final int DEEPEST = 6;
+    private static final int BULK_BYTES = 5_000;
 
     private final Map<Long, Boolean> released = new HashMap<>();
     private final List<String> notes = new ArrayList<>();
     private final long[] recent = new long[8];
     private long visits;
+
+    /** A few states are too large for the store's cells. */
+    private byte[] bulk = new byte[0];
 
     /** The keys rise, so locks are taken in one order. */
     private record Trip(long id, int[] keys, boolean holds, boolean waits, String note) {}
@@ -64,7 +68,7 @@ public class UnderstudyLoad {
         try {
             if (cancel) {
                 started.thread().interrupt();
-            } else if (trip.waits()) {
+            } else if (trip.waits() && trip.id() % 8 != 1) { // the rest wait long enough for heartbeats
                 api.start(null, () -> at(trip, trip.keys().length - 1).release(trip.id()));
             }
             if (trip.id() % 64 == 0) {
@@ -107,6 +111,7 @@ public class UnderstudyLoad {
         if (trip.id() % 16 == 0) {
             notes.clear();
             notes.add(trip.note());
+            bulk = new byte[bulk.length == 0 && trip.id() % 256 == 0 ? BULK_BYTES : 0];
         }
     }
 

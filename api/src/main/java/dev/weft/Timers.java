@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * A shared object's durable timers. Keep one in a field, and give the class an {@link OnTimer} method.
+ * A shared object's durable timers. Keep one in a final field, and give the class an {@link OnTimer} method.
  *
  * <pre>{@code
  * private final Timers timers = new Timers();

@@ -133,7 +133,15 @@ public final class Callbacks {
             throw new RefusedError(type.getName() + " has " + found.size() + " fields of type Timers. Keep one, and"
                     + " tell its timers apart by their names.");
         }
-        found.forEach(field -> field.setAccessible(true));
-        return found.isEmpty() ? null : found.getFirst();
+        if (found.isEmpty()) {
+            return null;
+        }
+        Field field = found.getFirst();
+        if ((field.getModifiers() & (Modifier.FINAL | Modifier.TRANSIENT)) == 0) {
+            throw new RefusedError(type.getName() + "." + field.getName() + " could be given another object's timers,"
+                    + " which would never fire. Make the field final.");
+        }
+        field.setAccessible(true);
+        return field;
     }
 }

@@ -163,16 +163,8 @@ final class InProcess implements Backend, TestSession {
     @Override
     public TimerOwner ownerOf(Timers timers) {
         Slot slot = timerOwners.get(timers);
-        if (slot == null && CONSTRUCTING.isBound()) {
-            return owner(CONSTRUCTING.get(), timers);
-        }
         if (slot == null) {
-            // Its field was assigned after the constructor, or it is nobody's.
-            slot = slots.values().stream()
-                    .filter(candidate -> timers.equals(candidate.timers()))
-                    .findAny()
-                    .orElseThrow(TimerOwner::notOwned);
-            timerOwners.put(timers, slot);
+            return owner(CONSTRUCTING.orElseThrow(TimerOwner::notOwned), timers);
         }
         Object object = Objects.requireNonNull(slot.object);
         if (!Thread.holdsLock(object)) {

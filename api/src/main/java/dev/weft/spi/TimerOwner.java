@@ -171,12 +171,15 @@ public abstract class TimerOwner {
         }
     }
 
+    /** A listed wake-up whose time has passed is not trusted: a version of the class without timers may have used it up. */
     private void ensureWakeUp(long dueMillis) {
-        List<WakeUp> listed = table().wakeUps();
-        if (listed.isEmpty() || listed.getFirst().dueMillis() > dueMillis) {
-            WakeUp wakeUp = newWakeUp(Math.min(dueMillis, nowMillis() + LATEST_WAKE_UP_MILLIS), "");
+        long now = nowMillis();
+        List<WakeUp> ahead =
+                table().wakeUps().stream().filter(it -> it.dueMillis() > now).toList();
+        if (ahead.isEmpty() || ahead.getFirst().dueMillis() > dueMillis) {
+            WakeUp wakeUp = newWakeUp(Math.min(dueMillis, now + LATEST_WAKE_UP_MILLIS), "");
             keep(wakeUp);
-            store(table().withWakeUps(Stream.concat(Stream.of(wakeUp), listed.stream())
+            store(table().withWakeUps(Stream.concat(Stream.of(wakeUp), ahead.stream())
                     .limit(LISTED_WAKE_UPS)
                     .toList()));
         }

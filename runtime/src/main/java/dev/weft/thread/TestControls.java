@@ -54,6 +54,7 @@ public final class TestControls {
 
     private long settle() throws InterruptedException {
         while (true) {
+            awaitUndoing(); // until then a thread that has failed may pass for alive
             // In this order, since a wake-up that stops watching is at work.
             List<ThreadId> watched = current.await(wiring -> wiring.wakeUps.scheduler.watchedThreads());
             if (watched.stream().allMatch(runtime::isAlive)) {

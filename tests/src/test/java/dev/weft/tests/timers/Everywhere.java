@@ -149,6 +149,11 @@ final class Everywhere {
     }
 
     @Shared
+    static class Swappable {
+        Timers timers = new Timers();
+    }
+
+    @Shared
     static class TwoHooks {
         @OnLoad
         void one() {}
@@ -165,6 +170,7 @@ final class Everywhere {
         assertThatThrownBy(() -> new Timers().set("nobody's", SOON)).isInstanceOf(RefusedError.class);
         assertThatThrownBy(() -> Weft.get(Deaf.class, "").set()).hasMessageContaining("@OnTimer");
         assertThatThrownBy(() -> Weft.get(WrongTimer.class, "")).hasMessageContaining("timer's name");
+        assertThatThrownBy(() -> Weft.get(Swappable.class, "")).hasMessageContaining("Make the field final");
         assertThatThrownBy(() -> Weft.get(TwoHooks.class, "")).hasMessageContaining("Keep it on one");
         assertThatThrownBy(() -> Retry.DEFAULT.withAttempts(0)).isInstanceOf(IllegalArgumentException.class);
         assertThatThrownBy(() -> Retry.DEFAULT.withDelays(NEVER, SOON)).isInstanceOf(IllegalArgumentException.class);

@@ -29,10 +29,33 @@ orders. Seed 423,694 of a million then showed a real fault, which 50,000 seeds o
 its callees had answered, but a chain of two callbacks could still come back to it and run. It now waits for the origin's answer.
 The model leaves out loans and stuck threads, which the simulation has.
 
-**The price.** A monitor that was on the lost node is given out after the barrier. At first that covered only the frames inside it, so
-frames further out could still be in their handlers. The lost node's caller now holds its report back for them too, but for 2 s at most:
-with no limit, one slow member would again hold up every lost shard. It cannot list that monitor instead, since only the lost node knew of it.
-The model caught the first form of this, which asked only the members before the caller: after a callback, others lie between it and the lost one.
+## Monitors that were on the lost node
+
+Such a monitor is given out after the barrier. At first that covered only the frames inside it, so frames further out could still be
+in their handlers. Then the lost node's caller held its report back for them, but for 2 s at most, and not if the thread had died earlier of
+another cause. So a timer could let a new holder in. The simulation did not see it, since it judged only the frames inside the monitor.
+
+The difficulty is that nobody alive knows which monitors the call took: it may have gone on to other objects of the lost node, or of a
+second lost node.
+
+| option | verdict |
+| --- | --- |
+| Hold the report back without a limit | One stuck handler would stop every later failover, and every dead thread's locks |
+| List only the monitor of the object that was called | It misses a nested call on the same node |
+| Tell the caller of each further monitor, and wait for its answer | A round trip for one hop in eight on 8 nodes, and it still misses two nodes lost together |
+| The same, but only before the hold can be seen from outside | A round trip for each log line under a monitor |
+| Skip the outer handlers | Callers must get their error, and library code can swallow it |
+| Let the stuck member give up its lease | It fails all that member's threads, and the handler still runs |
+| List the thread, and keep the lost shards closed while it is listed | Built. It costs nothing until a handler is stuck |
+
+**The price** is that one handler which is stuck in library code, further out than a lost node, keeps all that node's objects from being
+served. Their callers get an error that says so. We chose that over a lock that passes on early. A head that is stuck is the commoner
+case, and costs only its own monitors: it knows them, so it answers the caller's question at once.
+
+The model caught the first form of the question, which asked only the members before the caller: after a callback, others lie between it
+and the lost one. Two more cases were found on paper, and the model fails without their rules or covers them. The eviction can come after the
+death, so a member that has used later ones remembers the thread until the origin's answer. And the member that closed a shard can be lost in
+turn, so its caller takes over all closed shards.
 
 ## Measured
 

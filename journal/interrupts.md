@@ -16,15 +16,12 @@ A message costs about 0.25 ms of machine CPU there, and a plan has 18 ms for its
 | Report every hop | about 16 | far too dear |
 | Report to the origin only | 1 | the origin may be the paused one |
 | Report to the origin and a hashed node | 2 | the first report buys nothing: heartbeats tell the origin within a second anyway |
-| Report to one hashed node | 1 | one fault can take both it and a caller, if they share a machine: 8% of chains on 100 machines |
-| The same, and in that case to a second node | about 1.1 | **chosen** |
+| Report to one hashed node | 1 | **chosen**, with a broadcast behind it. One fault can take both it and a caller, if they share a machine: 8% of chains on 100 machines |
+| The same, and in that case to a second node | about 1.1 | built first; see below |
 | Report only when a caller falls silent | 0 | noticing silence within 200 ms takes more probes than the reports it saves |
 | Widen the search until it finds the head | 0 | it is the broadcast again, for each interrupt of a paused head |
 
-A head reports after 60 ms. That leaves time for the report, the copy and one search within 200 ms, and a plan that does not
-park is usually over by then. No clock spans two members, so a hop counts as 3 ms. A head that loops at one member would report
-every 20 hops, so the member with the newest report counts as a known place. A caller reports 6 ms sooner than its callee would:
-a loop has an even number of hops, so otherwise the short-lived callee could be the one that reports every time.
+A head reports after 60 ms. That leaves time for the report, the copy and one search within 200 ms.
 
 Reports are retracted rather than left to expire. Expiry needs either refreshes, which cost messages while nothing happens, or
 tracker memory for every plan of the last half minute. A retraction rides with the next report to the same tracker.
@@ -42,14 +39,32 @@ nodes on one machine. On 100 machines, where a hop takes 2 to 5 ms with tails of
 | 7,700 | 30 | 240 ms |
 
 A constant cost for each search was not enough: any retry on a fixed timer becomes the usual case under load. Now the wait follows
-the round trips of interrupts that needed no search, a search widens in two stages, and a token bucket bounds the rest.
+the round trips of interrupts that needed no search, a search is two packets, and a token bucket bounds the rest.
 
-## What is given up
+## Reports as a hint, and a broadcast as the promise
 
-With over 16 nodes, a thread that loses a caller and its tracker at once gets its interrupt late. The first version of the
-scenario `callers_out_of_reach` showed it in 1 seed of 20: it cuts off 5 machines of 25, and a bystander's plan had its tracker on one
-and its callers on others. Since then the origin also uses the place in its last heartbeat, which covers that case for a head
-that has stayed for a second, unless the origin is lost too. No design without a broadcast can cover every set of lost nodes.
+At first the promise rested on the reports: a head reported within 60 ms of leaving its last known place, moving or not, and a search
+asked 16 candidates for a tracker. That had two faults.
+
+- With over 16 nodes, a thread that lost a caller and its tracker got its interrupt late: 1 seed in 20 of `callers_out_of_reach`, unless that
+  scenario stopped its other load. With up to 16 the search reached every node, so small clusters could not show it.
+- Our estimate of 1.1 reports a plan was wrong. On 100 machines at 7,700 plans a second there were 2.4, since a plan's way out and its way back each
+  took 50 to 120 ms. Worse, they fed overload. A node whose ready queue passed 60 ms sent two for each queued call, 1,200 packets a
+  second of the 2,500 that it could handle, and then held 60,000 threads for 40 s.
+
+No design without a broadcast covers every set of lost nodes. What had made the first broadcast dear was that it was the second
+route, and one for each interrupt. As the last route, shared by all overdue interrupts and with a budget, it is rare. Reports then need
+only be cheap, so the second tracker, the candidates and the reports of moving and queued heads all went.
+
+The usual reason for an overdue interrupt is that the head's own node is lost, and no broadcast helps then. So the tracker's answer
+decides how much of the budget a round may use, and such interrupts get an eighth.
+
+| also weighed | why not |
+| --- | --- |
+| No tracker: heartbeats tell the origin, and a broadcast does the rest | It saves the last packet a plan. But with the origin paused every cancel needs a round, 12,000 packets in 3 s at 400 nodes |
+| One tracker for each origin, so that reports share packets | It would get about 3,400 packets a second at `peak`, more than a small node can take |
+
+## Cold code
 
 A cold cluster that is short of CPU can still be late, as it could before. With 12 processes on 3 busy cores, `weft check` had 4 late
 interrupts in 4,876, of up to 322 ms. All came in the first seconds of load, before any fault. Two 12 s runs with no faults had 1 and 5
@@ -57,8 +72,8 @@ in about 690, and the broadcast design had 1 and 0. Those runs were too few and 
 
 ## What the mutants showed
 
-Taking out the copy that follows the calls went unnoticed in 5,000 seeds of that scenario: reports and the copies kept for the
-head's return make up for it. It stays, since it alone needs no tracker, and is faster for a head under 60 ms old.
+Taking out the copy that follows the calls went unnoticed in 5,000 seeds of `callers_out_of_reach`, since other routes make up for it.
+Only the broadcast has a mutant now: the routes before it save packets, and `trackers_lost` counts those.
 
 ## The interrupter's unsaved writes
 

@@ -26,7 +26,8 @@ threads make two calls each with 31 MB, or one saves 124 MB twice. The longest t
 | a save | 255 and 259; 156 and 163 | 171 and 177; 113 and 116 |
 
 The large calls themselves took 5% to 31% longer. With a load average of 20 on the machine, not 35 to 70, the arguments' figures were 47 and 154.
-What remains of them was not traced; sixteen threads encoding at once on four cores is the guess.
+What remained was the cancelled thread's way back. Its interrupt had been raised in 17 to 25 ms, but at the origin it queued behind
+the sixteen threads' first encodings, for 267 and 286 ms in all. A thread that returns from a call in which it was interrupted now goes first there too.
 
 **A huge save** copied its state under the lock, to append four bytes. The saving thread now does that first.
 

@@ -56,12 +56,23 @@ had said that they were busy, and no controller was left to evict them. So load 
 is out, or whose origin has lost its lease.
 
 That did not cure it. With both rules, `weft check --nodes 4 --clients 2 --rate 100 --live 50 --seconds 100 --faults power-cut,machine
---seed 11049711` on three cores still had 11 of 1,374 errors late, the slowest 7.9 s after its call began. We think that these calls were
-excused on cold nodes until the next power cut, but have not traced them. A bound on the excuse would end them, and fail healthy threads again.
+--seed 11049711` on three cores still had 11 of 1,374 errors late, the slowest 7.9 s after its call began. We guessed that load had
+excused these calls until the next power cut. **That was wrong.** In another run with 4 late, each failed exactly 4 s after a heartbeat. A log of the
+stacks of all reported probes then showed 42, all on busy nodes, and all parked in the runtime but runnable. Their wait for a shard or a save had ended, and
+the cold node had not yet run them. The mark that said "waits for the cluster" had lapsed, so they passed for threads that wait for another's
+constructor. Now a thread that awaits its turn shows load, and no progress.
+
+Two more changes came with it.
+
+- **Load gains a call no time.** It used to stop the origin's clock, so a call still had its 4 s when the load, or the cluster, was gone. Now it
+  only spares an overdue call while it lasts. That also leaves one clock where there were two.
+- **Load excuses only while the controllers can evict.** A controller that has called a member silent for 0.5 s without an eviction says so in its
+  grants, which costs no message. Without that rule `busy_without_evictions` fails. We weighed an excuse for each thread, by a probe down its chain
+  after 2 s, but on an overloaded cluster that is 120,000 more messages a second.
 
 **What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether
 packets are lost or a core is full, and only the members' own ticks can tell. We chose to spare threads: while any member with an origin's
-threads is busy, that origin's clock stands, and its errors depend on evictions. In a large cluster near its limit that is most of the
+threads is busy, that origin's errors depend on evictions. In a large cluster near its limit that is most of the
 time. On idle members, a chain whose every hop takes over 100 ms, or a loop whose every save takes over 0.5 s, fails as held up.
 
 ## A complaint from the past

@@ -94,5 +94,10 @@ public interface Loop {
         default boolean isUrgent() {
             return false;
         }
+
+        /** Whether the thread is being woken to act on an interrupt, though its status may be clear. It says so once. */
+        default boolean takeHurry() {
+            return false;
+        }
     }
 }

@@ -119,7 +119,7 @@ final class Scheduler {
 
     /** The thread was started or woken. */
     void submitWoken(Task task) {
-        if (task.thread.isInterrupted()) {
+        if (task.gate.takeHurry() || task.thread.isInterrupted()) {
             task.hurriedStretches = HURRIED_STRETCHES;
         }
         submit(task);

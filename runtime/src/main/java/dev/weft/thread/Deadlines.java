@@ -9,8 +9,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +39,11 @@ final class Deadlines {
     private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
-    static final class Watch {
+    private static final class Watch {
         private final Route call;
 
         /** The member whose heartbeat last named the thread, or 0. */
-        long head;
+        private long head;
 
         private long progressAt;
         private long[] chain = Baggage.NONE;
@@ -68,6 +70,11 @@ final class Deadlines {
     private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
     private final LongOpenHashSet silent = new LongOpenHashSet();
 
+    /** Only calls that have been seen to last have one. Those that are over are swept out once a period. */
+    private final Map<Strand, Watch> watches = new HashMap<>();
+
+    private long sweptAt;
+
     /** Calls that may fall due before the next scan. */
     private final Set<Strand> near = new LinkedHashSet<>();
 
@@ -86,6 +93,7 @@ final class Deadlines {
         this.pulse = pulse;
         joinedNanos = site.loop.nanoTime();
         busyUntil = joinedNanos;
+        sweptAt = joinedNanos;
     }
 
     /** It stands still while this process is paused. */
@@ -155,12 +163,21 @@ final class Deadlines {
         while (call != null && call.outer != null) {
             call = call.outer;
         }
-        Watch watch = strand.deadline;
+        if (call == null) {
+            return null;
+        }
+        Watch watch = watches.get(strand);
         if (watch == null || watch.call != call) {
-            watch = call == null ? null : newWatch(call);
-            strand.deadline = watch;
+            watch = newWatch(call);
+            watches.put(strand, watch);
         }
         return watch;
+    }
+
+    /** The member whose heartbeat last named the thread's present call, or 0. */
+    long lastHeardAt(ThreadId thread) {
+        Watch watch = watch(strands.get(thread));
+        return watch == null ? 0 : watch.head;
     }
 
     private long age(Route call) {
@@ -179,7 +196,7 @@ final class Deadlines {
     }
 
     boolean isIdle() {
-        return peers.isEmpty();
+        return peers.isEmpty() && watches.isEmpty();
     }
 
     /** Call for each thread of this origin once a period. */
@@ -207,6 +224,10 @@ final class Deadlines {
             strands.scan(this::examine, () -> {});
         }
         near.removeIf(strand -> !mayFallDue(strand));
+        if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
+            sweptAt = now;
+            watches.keySet().removeIf(strand -> strand.route == null || strand.death != null);
+        }
     }
 
     private boolean keepWatching(long member, Peer peer, long now) {

@@ -101,6 +101,7 @@ final class Heads {
     void arrive(Strand strand, Baggage baggage, boolean returning) {
         ledger.expect(baggage.deps(), returning);
         strand.head = true;
+        strand.hurried = returning && !Arrays.equals(strand.raised, baggage.raised());
         strand.raised = baggage.raised();
         strand.contended = baggage.contended();
         strand.deps = baggage.deps();

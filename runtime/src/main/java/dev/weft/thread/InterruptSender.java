@@ -4,11 +4,13 @@ import dev.weft.ThreadFailedError;
 import dev.weft.link.Links.Lane;
 import dev.weft.loop.Loop;
 import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Interrupt.Leg;
 import dev.weft.thread.Message.Redirect;
 import dev.weft.thread.SearchPolicy.Clue;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,12 +90,9 @@ final class InterruptSender {
     private void search(Sent sent) {
         sent.stage = Stage.SEARCHING;
         sent.nextStage = loop.schedule(BROADCAST_AFTER_NANOS, () -> awaitRound(sent));
-        Interrupt copy = sent.interrupt.on(Leg.SEARCH);
-        long tracker = trackers.of(copy.thread());
-        messenger.send(tracker, Lane.URGENT, copy);
-        if (copy.thread().origin() != tracker) {
-            messenger.send(copy.thread().origin(), Lane.URGENT, copy);
-        }
+        ThreadId thread = sent.interrupt.thread();
+        messenger.send(trackers.of(thread), Lane.URGENT, sent.interrupt.on(Leg.SEARCH));
+        messenger.send(thread.origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_ORIGIN));
     }
 
     /** The sender may be the only one that can reach the head. */
@@ -130,12 +129,18 @@ final class InterruptSender {
     /** The newest go first, since they can still be in time. */
     private void broadcast(Clue clue) {
         LongList nodes = trackers.nodes();
-        List<Sent> chosen = awaitingRound.reversed().stream()
-                .filter(sent -> sent.clue == clue)
-                .limit(INTERRUPTS_PER_ROUND)
-                .toList();
+        List<Sent> chosen = new ArrayList<>();
+        for (Sent sent : awaitingRound.reversed()) {
+            if (sent.clue == clue && chosen.size() < INTERRUPTS_PER_ROUND) {
+                chosen.add(sent);
+            }
+        }
         if (!chosen.isEmpty() && policy.allowsRound(nodes.size(), chosen.size(), clue, loop.nanoTime())) {
-            chosen.forEach(awaitingRound::remove);
+            for (Sent sent : chosen) {
+                awaitingRound.remove(sent);
+                // The origin may be a client, and the head may have gone back there.
+                messenger.send(sent.interrupt.thread().origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_ALL));
+            }
             sendToEach(nodes, chosen);
         }
     }

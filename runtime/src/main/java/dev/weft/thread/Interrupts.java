@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets each interrupt to its thread's head, to be raised there once.
@@ -27,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  *       of copies may be sent. One that is overtaken by a later interrupt of the same sender merges with it, which is
  *       right because neither call has returned.
  *   <li>The first copy goes to the thread's tracker, and from there to the member of the newest {@linkplain
- *       HeadReports report}. If there is no report, or the thread has left that member, it goes to the origin.
+ *       HeadReports report}. Without a report it goes to the origin, and on to the member of the newest heartbeat. If
+ *       neither knows where the head is, it follows the calls from the origin.
  *   <li>A member that the head will come back to keeps its copy, looks at it on that return before the next instruction,
  *       and sends another after the head. A copy that has reached the origin is therefore never lost.
  *   <li>Any of those members may be paused or cut off, so the {@link InterruptSender} tries other routes. A tracker that it
- *       asks tells it where the head is, now and after each new report. A node that gets
- *       a broadcast keeps it for a moment, in case the head is on its way there.
+ *       asks tells it where the head is, now and after each new report. A node that gets a broadcast keeps it for a
+ *       moment, in case the head is on its way there.
  * </ul>
  */
 final class Interrupts {
@@ -51,6 +51,7 @@ final class Interrupts {
     private final Loop loop;
     private final Messenger messenger;
     private final Strands strands;
+    private final Deadlines deadlines;
     private final Runnable onRaise;
     private final Trackers trackers;
     private final InterruptSender sender;
@@ -64,11 +65,12 @@ final class Interrupts {
     private View view;
     private long lastNumber;
 
-    Interrupts(long self, View view, Loop loop, Messenger messenger, Strands strands, Runnable onRaise) {
-        this.self = self;
-        this.view = view;
-        this.loop = loop;
-        this.messenger = messenger;
+    Interrupts(Site site, Strands strands, Deadlines deadlines, Runnable onRaise) {
+        this.self = site.self;
+        this.view = site.view();
+        this.loop = site.loop;
+        this.messenger = site;
+        this.deadlines = deadlines;
         this.strands = strands;
         this.onRaise = onRaise;
         this.trackers = new Trackers(view);
@@ -114,38 +116,50 @@ final class Interrupts {
         if (endsHere(interrupt)) {
             return;
         }
-        Place place = places.get(interrupt.thread());
-        if (interrupt.leg() == Leg.TO_ALL) {
-            keep(interrupt);
-        } else if (interrupt.leg() == Leg.TO_NAMED) {
-            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
-            chaseIfCalling(interrupt);
-        } else if (interrupt.leg() == Leg.SEARCH) {
-            search(interrupt, place);
-        } else if (interrupt.leg() == Leg.TO_TRACKER && place != null) {
-            messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
-        } else if (!chaseIfCalling(interrupt) && interrupt.leg() != Leg.TO_CHAIN) {
-            messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+        switch (interrupt.leg()) {
+            case TO_TRACKER -> forwardAsTracker(interrupt);
+            case TO_ORIGIN -> forwardAsOrigin(interrupt);
+            case TO_HEAD -> {
+                if (!chaseIfCalling(interrupt)) {
+                    messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+                }
+            }
+            case TO_CHAIN -> chaseIfCalling(interrupt);
+            case SEARCH -> search(interrupt);
+            case TO_NAMED -> {
+                messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+                chaseIfCalling(interrupt);
+            }
+            case TO_ALL -> keep(interrupt);
         }
     }
 
-    /** On the thread's tracker or origin. */
-    private void search(Interrupt interrupt, @Nullable Place place) {
-        keep(interrupt);
-        if (place != null) {
-            passOn(interrupt, place.member);
-            return;
+    private void forwardAsTracker(Interrupt interrupt) {
+        Place place = places.get(interrupt.thread());
+        if (place == null) {
+            messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_ORIGIN));
+        } else {
+            messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
         }
-        if (trackers.of(interrupt.thread()) == self) {
-            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
-        }
-        // Heartbeats make the origin a second tracker, at no cost.
-        Strand strand = strands.get(interrupt.thread());
-        long heardAt = strand == null || strand.deadline == null ? 0 : strand.deadline.head;
+    }
+
+    /** Heartbeats make the origin a second tracker, at no cost. */
+    private void forwardAsOrigin(Interrupt interrupt) {
+        long heardAt = deadlines.lastHeardAt(interrupt.thread());
         if (heardAt != 0 && heardAt != self) {
             messenger.send(heardAt, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
         } else {
             chaseIfCalling(interrupt);
+        }
+    }
+
+    private void search(Interrupt interrupt) {
+        keep(interrupt);
+        Place place = places.get(interrupt.thread());
+        if (place == null) {
+            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+        } else {
+            passOn(interrupt, place.member);
         }
     }
 

@@ -145,9 +145,14 @@ sealed interface Message extends Writable {
         /** Why the receiver gets it; see {@link Interrupts}. The order is part of the wire format. */
         enum Leg {
             TO_TRACKER,
+            TO_ORIGIN,
+            /** The head was last known to be with the receiver. */
             TO_HEAD,
+            /** It follows the thread's calls. */
             TO_CHAIN,
+            /** To the tracker again, which is to answer with a {@link Redirect}. */
             SEARCH,
+            /** From the sender to the member that the tracker has named, which is to say if it lacks the head. */
             TO_NAMED,
             TO_ALL
         }

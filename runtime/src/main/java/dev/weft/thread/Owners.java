@@ -23,7 +23,7 @@ final class Owners {
         Strand strand = route.strand;
         route.owner = locate(route);
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
-            strand.kill(route.ref + " cannot be served: its shard has no primary with enough intact copies");
+            strand.kill(route.ref + " cannot be served: " + whyUnserved(route.shard));
             strand.checkAlive();
         }
         if (route.owner == 0) {
@@ -32,6 +32,12 @@ final class Owners {
             strand.stall();
         }
         return route.owner != 0;
+    }
+
+    private String whyUnserved(int shard) {
+        return site.view().hasUnclaimedLoans(shard) && !site.view().stuck().isEmpty()
+                ? "its shard lost a node, and stays closed until a dead thread has stopped; see `weft locks`"
+                : "its shard has no primary with enough intact copies";
     }
 
     private long locate(Route route) {

@@ -96,9 +96,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     final Progress progress;
 
-    /** Set at the origin only, once a call has been seen to last. */
-    Deadlines.@Nullable Watch deadline;
-
     /** The innermost operation that began here and has not ended. Written by the strand's own thread, without the lock. */
     @Nullable
     Route route;
@@ -157,6 +154,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     /** How many of its monitors, anywhere, others queued for when it got them. It only steers the scheduler. */
     int contended;
+
+    /** The head has come back from a call in which it was interrupted. It only steers the scheduler. */
+    boolean hurried;
 
     /** See {@link Causality}. */
     Deps deps = Deps.NONE;
@@ -518,6 +518,13 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Override
     public boolean isUrgent() {
         return contended > 0;
+    }
+
+    @Override
+    public boolean takeHurry() {
+        boolean was = hurried;
+        hurried = false;
+        return was;
     }
 
     @Override

@@ -93,7 +93,7 @@ final class Wiring implements Upcalls {
         pulse = new Pulse(loop.nanoTime());
         deadlines = new Deadlines(site, strands, pulse);
         heartbeats = new Heartbeats(site, strands, cells, pulse, deadlines);
-        interrupts = new Interrupts(site.self, site.view(), loop, site, strands, meters::interrupted);
+        interrupts = new Interrupts(site, strands, deadlines, meters::interrupted);
 
         Rollbacks rollbacks = new Rollbacks(site, cells, monitors, undoing, origin);
         fence = new Fence(site, strands, interrupts, rollbacks, origin, loans);

@@ -170,6 +170,12 @@ final class Causality {
         return ledger.decided(strand, strand.deps);
     }
 
+    /** Begins the wait of {@link #settle} for a strand that is still parked. If true, the ledger will wake it. */
+    boolean beginsToSettle(Strand strand) {
+        strand.deps = ledger.unsavedOf(strand.deps);
+        return !strand.deps.any(ledger.lost) && !ledger.decided(strand, strand.deps);
+    }
+
     boolean hasNothingOpen(Strand strand, Cell cell) {
         try (var _ = site.loop.lock()) {
             return cell.unstamped == null

@@ -117,8 +117,20 @@ final class Heads {
         }
         interrupts.arrived(strand);
         interrupts.reports.arrived(strand, baggage.reports());
-        strand.wake();
+        if (!(returning && goesOnToSettle(strand) && causality.beginsToSettle(strand))) {
+            strand.wake();
+        }
         fence.checkAnchors(strand);
+    }
+
+    /** Whether the call that has returned is one of the thread's own code, which must wait for all its saves next. */
+    private static boolean goesOnToSettle(Strand strand) {
+        Strand.Outcall call = Objects.requireNonNull(strand.outcall);
+        return strand.life != null
+                && strand.frame == null
+                && call.outer == null
+                && !call.enters
+                && Objects.requireNonNull(call.reply).kind() == Reply.Kind.DONE;
     }
 
     private void send(Strand strand, long to, Message message) {

@@ -1,5 +1,7 @@
 package dev.weft.thread;
 
+import dev.weft.loop.Loop;
+import dev.weft.loop.VirtualThreads;
 import dev.weft.model.ThreadId;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +40,10 @@ final class Life implements Threads.Outcome {
     CompletableFuture<Void> passedOn;
 
     private volatile boolean ended;
+
+    /** A thread that the loop does not schedule has waited for the end. It only steers. */
+    private volatile boolean joinedFromOutside;
+
     private @Nullable Object value;
     private @Nullable Throwable thrown;
     private byte @Nullable [] encoded;
@@ -75,9 +81,13 @@ final class Life implements Threads.Outcome {
         standIn = null;
     }
 
-    /** Comes after {@link #end}. */
-    void wakeJoiners() {
-        done.countDown();
+    /** Comes after {@link #end}, under the lock. The loop's own threads go on in the same batch. */
+    void wakeJoiners(Loop loop) {
+        if (joinedFromOutside) {
+            loop.wakeOutsiders(done::countDown);
+        } else {
+            done.countDown();
+        }
     }
 
     @Override
@@ -94,6 +104,9 @@ final class Life implements Threads.Outcome {
     public void await(long nanos) throws InterruptedException, TimeoutException {
         if (isDone()) {
             return;
+        }
+        if (VirtualThreads.gateOf(Thread.currentThread()) == null) {
+            joinedFromOutside = true;
         }
         if (nanos == Long.MAX_VALUE) {
             done.await();

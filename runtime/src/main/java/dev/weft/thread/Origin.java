@@ -63,7 +63,7 @@ final class Origin {
     }
 
     boolean hasRoom() {
-        return admission.admits(site.loop.nanoTime(), live) && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
+        return admission.admits(site.loop.heldNanos(), live) && notBegun < Limits.BACKLOG && live < Limits.LIVE_THREADS;
     }
 
     void queued(long millis) {
@@ -123,7 +123,7 @@ final class Origin {
 
     private Strand create(boolean isOrdinary, @Nullable String name) {
         Strand strand = strands.create(new ThreadId(site.self, ++lastNumber), new Footprint(1));
-        strand.life = new Life(strand.id, isOrdinary, name, site.loop.nanoTime());
+        strand.life = new Life(strand.id, isOrdinary, name, site.loop.heldNanos());
         strand.head = true;
 
         return strand;
@@ -186,11 +186,11 @@ final class Origin {
             return;
         }
         life.end(value, thrown);
-        site.loop.wakeOutsiders(life::wakeJoiners);
+        life.wakeJoiners(site.loop);
         if (thrown instanceof ThreadFailedError) {
-            admission.failed(site.loop.nanoTime());
+            admission.failed(site.loop.heldNanos());
         } else if (!life.ordinary) {
-            admission.ended(site.loop.nanoTime());
+            admission.ended(site.loop.heldNanos());
         }
         meters.ended(life);
         obituaries.add(life);

@@ -86,6 +86,17 @@ public final class Operation {
     @Nullable
     Object run(Frame frame, @Nullable Object[] arguments) throws Throwable {
         MethodHandle target = handle;
+        if (target != null && isMethod()) {
+            Hooks.looked(frame, 0);
+        } else {
+            target = prepare(frame, arguments);
+        }
+        return target.invoke(frame.body(), arguments);
+    }
+
+    /** Apart, so that {@link #run} is small enough to be inlined, and takes no room of its own on a parked stack. */
+    private MethodHandle prepare(Frame frame, @Nullable Object[] arguments) throws IllegalAccessException {
+        MethodHandle target = handle;
         if (target == null) {
             target = link();
             handle = target;
@@ -99,7 +110,7 @@ public final class Operation {
         frame.written |= mask;
         Hooks.looked(frame, looksAt);
         frame.reach(reaches);
-        return target.invoke(frame.body(), arguments);
+        return target;
     }
 
     private MethodHandle link() throws IllegalAccessException {

@@ -11,6 +11,12 @@ final class CurrentStrand {
     /** A thread that has made this many runtime calls without parking may be recursing without end. */
     private static final int STEPS_BEFORE_PROBE = 256;
 
+    /**
+     * Outside all objects only the application's own methods lie between two runtime calls, and this many fit in what a
+     * probe has found free. A thread that only starts others never parks, and a probe costs more than a start.
+     */
+    private static final int STEPS_BETWEEN_PROBES_OUTSIDE = 8;
+
     private static final int STEPS_BEFORE_DEPTH_CHECK = 4_096;
 
     /** A yield ends a whole time slice, which counts as this many steps. */
@@ -87,6 +93,8 @@ final class CurrentStrand {
                 // That moves its frames off the carrier's stack as parking does, which is far cheaper than more probes.
                 strand.steps = 0;
                 Thread.yield();
+            } else if (strand.frame == null) {
+                strand.steps = STEPS_BEFORE_PROBE - STEPS_BETWEEN_PROBES_OUTSIDE;
             }
         }
         count(strand, 1);

@@ -80,7 +80,7 @@ final class Meters {
             return;
         }
         calls++;
-        long now = site.loop.nanoTime();
+        long now = site.loop.heldNanos();
         callTimes.add(now - sinceNanos);
         MethodName method = frame.method;
         if (method != null) {
@@ -103,7 +103,7 @@ final class Meters {
 
     /** The strand joins a monitor's queue or its waiters. */
     void awaits(Strand strand) {
-        strand.awaitingSinceNanos = site.loop.nanoTime();
+        strand.awaitingSinceNanos = site.loop.heldNanos();
     }
 
     /** The strand found the monitor held. */
@@ -114,7 +114,7 @@ final class Meters {
     }
 
     void dequeued(Strand strand) {
-        long nanos = site.loop.nanoTime() - strand.awaitingSinceNanos;
+        long nanos = site.loop.heldNanos() - strand.awaitingSinceNanos;
         queueTimes.add(nanos);
         strand.queuedNanos = nanos;
         queueReports.waited(strand.id, nanos);
@@ -128,7 +128,7 @@ final class Meters {
         if (!life.ordinary) {
             ended++;
             failed += life.thrown() instanceof ThreadFailedError ? 1 : 0;
-            threadTimes.add(site.loop.nanoTime() - life.startNanos);
+            threadTimes.add(site.loop.heldNanos() - life.startNanos);
         }
     }
 

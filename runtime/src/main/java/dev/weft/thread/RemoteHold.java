@@ -74,12 +74,16 @@ final class RemoteHold {
 
     /** Makes a call for the calling thread, which may be a task of such holds. */
     static byte[] call(Calls calls, Strand task, Ref target, byte[] request) {
-        List<TaskGroup> groups = TaskGroup.current();
-        List<TaskGroup> named = groups.isEmpty()
-                ? groups
-                : groups.stream()
-                        .filter(group -> group.remote != null && group.state != TaskGroup.State.RELEASED)
-                        .toList();
+        return TaskGroup.current().isEmpty()
+                ? calls.perform(task, Op.INVOKE, target, request).payload()
+                : callInGroups(calls, task, target, request);
+    }
+
+    /** Apart, so that a plain call parks without this method on its stack. */
+    private static byte[] callInGroups(Calls calls, Strand task, Ref target, byte[] request) {
+        List<TaskGroup> named = TaskGroup.current().stream()
+                .filter(group -> group.remote != null && group.state != TaskGroup.State.RELEASED)
+                .toList();
         if (named.isEmpty()) {
             return calls.perform(task, Op.INVOKE, target, request).payload();
         }

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.loop.Loop;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,6 +36,13 @@ final class SaveNotices {
     private final Loop loop;
     private final Ledger ledger;
     private final List<Notice> owed = new ArrayList<>();
+
+    /**
+     * For each notice that is owed, the shard and stamp of the first record that was last seen open. All are looked at
+     * whenever there is news, and most must wait on, so they lie side by side.
+     */
+    private final LongArrayList awaited = new LongArrayList();
+
     private final Runnable sendDecided = this::sendDecided;
 
     private final LinkUse linkUse = new LinkUse();
@@ -51,9 +59,14 @@ final class SaveNotices {
         long now = loop.heldNanos();
         linkUse.headLeft(peer, now);
         if (!deps.isEmpty()) {
-            owed.add(new Notice(peer, deps, now));
+            Notice notice = new Notice(peer, deps, now);
+            owed.add(notice);
             ledger.askUnlessExpected(deps, now);
-            if (!deps.any(ledger.open)) {
+            notice.decided = deps.first(ledger.open, 0);
+            int entry = Math.min(notice.decided, deps.size() - 1);
+            awaited.add(deps.shard(entry));
+            awaited.add(deps.stamp(entry));
+            if (notice.decided == deps.size()) {
                 heardNews();
             }
         }
@@ -75,15 +88,27 @@ final class SaveNotices {
         due = false;
         int kept = 0;
         for (int i = 0; i < owed.size(); i++) {
-            Notice notice = owed.get(i);
-            notice.decided = notice.deps.first(ledger.open, notice.decided);
-            if (notice.decided < notice.deps.size()) {
-                owed.set(kept++, notice);
-            } else {
-                ledger.tell(notice.peer, notice.deps);
+            int shard = (int) awaited.getLong(2 * i);
+            long stamp = awaited.getLong(2 * i + 1);
+            if (!ledger.open.keeps(shard, stamp)) {
+                Notice notice = owed.get(i);
+                notice.decided = notice.deps.first(ledger.open, notice.decided);
+                if (notice.decided == notice.deps.size()) {
+                    ledger.tell(notice.peer, notice.deps);
+                    continue;
+                }
+                shard = notice.deps.shard(notice.decided);
+                stamp = notice.deps.stamp(notice.decided);
             }
+            if (kept < i) {
+                owed.set(kept, owed.get(i));
+            }
+            awaited.set(2 * kept, shard);
+            awaited.set(2 * kept + 1, stamp);
+            kept++;
         }
         owed.subList(kept, owed.size()).clear();
+        awaited.size(2 * kept);
     }
 
     boolean isIdle() {
@@ -107,5 +132,6 @@ final class SaveNotices {
             }
         }
         owed.subList(0, late).clear();
+        awaited.removeElements(0, 2 * late);
     }
 }

@@ -153,6 +153,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public List<Ref> refs(int shard, byte[] prefix, int part, int parts) {
+        return served(shard).copy().refs(prefix, part, parts);
+    }
+
+    @Override
     public boolean isEmpty(int shard) {
         return served(shard).copy().size() == 0;
     }

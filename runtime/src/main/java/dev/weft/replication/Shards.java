@@ -49,6 +49,11 @@ public interface Shards {
     /** Every ref in the shard that starts with the prefix. */
     List<Ref> refs(int shard, byte[] prefix);
 
+    /** One of that many shares of those. A ref is always in the same share, so other work may come between two. */
+    default List<Ref> refs(int shard, byte[] prefix, int part, int parts) {
+        return part == 0 ? refs(shard, prefix) : List.of();
+    }
+
     boolean isEmpty(int shard);
 
     /** What all the copies here, served or not, take outside the heap. */

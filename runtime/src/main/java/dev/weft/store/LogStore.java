@@ -263,6 +263,11 @@ public final class LogStore implements Store, Closeable {
         }
 
         @Override
+        public List<Ref> refs(byte[] prefix, int part, int parts) {
+            return state.table.refs(prefix, part, parts);
+        }
+
+        @Override
         public long size() {
             return state.table.size();
         }

@@ -104,6 +104,9 @@ public interface Store {
 
         List<Ref> refs(byte[] prefix);
 
+        /** One of that many shares of {@link #refs}. A key is always in the same share, however the copy changes. */
+        List<Ref> refs(byte[] prefix, int part, int parts);
+
         /** How many values it has. */
         long size();
 

@@ -81,16 +81,28 @@ final class Table {
     }
 
     List<Ref> refs(byte[] prefix) {
+        return refs(prefix, 0, 1);
+    }
+
+    /** Those whose hashes lie in one of that many equal ranges. */
+    List<Ref> refs(byte[] prefix, int part, int parts) {
+        long from = HASHES * part / parts;
+        long to = HASHES * (part + 1) / parts;
         List<Ref> refs = new ArrayList<>();
         Out cell = new Out();
-        for (int i = 0; i < directory.length; i += 1 << (depth - directory[i].depth)) {
-            for (long entry : directory[i].inHashOrder()) {
-                Slice key = key((int) entry, cell);
-                if (key.length() >= prefix.length
-                        && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix))) {
-                    refs.add(new Ref(key.toBytes()));
+        for (long next = from; next < to; ) {
+            Bucket bucket = bucket((int) next);
+            for (long entry : bucket.inHashOrder()) {
+                long hash = entry >>> Integer.SIZE;
+                if (hash >= from && hash < to) {
+                    Slice key = key((int) entry, cell);
+                    if (key.length() >= prefix.length
+                            && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix))) {
+                        refs.add(new Ref(key.toBytes()));
+                    }
                 }
             }
+            next = (next | ((HASHES >>> bucket.depth) - 1)) + 1;
         }
         return refs;
     }

@@ -10,17 +10,12 @@ import dev.weft.timers.TimerHost;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.Out;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Gives one incarnation's {@link TimerScheduler} its threads and its shards' keys. */
 final class WakeUps implements TimerHost {
-    private static final Logger LOG = LoggerFactory.getLogger(WakeUps.class);
-
     final TimerScheduler scheduler;
 
     private final Site site;
@@ -38,19 +33,13 @@ final class WakeUps implements TimerHost {
         this.scheduler = new TimerScheduler(site.loop, clock::nowMillis, this);
     }
 
-    /** A shard that has never had a wake-up costs one look-up. */
     void serving(int shard) {
-        long startNanos = site.loop.nanoTime();
-        List<Ref> keys = new ArrayList<>();
-        if (site.shards().read(shard, WakeUpKey.FLAG) != null) {
-            keys.addAll(site.shards().refs(shard, WakeUpKey.FLAG.bytes()));
-            keys.remove(WakeUpKey.FLAG);
-        }
-        scheduler.serving(shard, keys);
-        if (!keys.isEmpty()) {
-            long millis = (site.loop.nanoTime() - startNanos) / Limits.MILLI;
-            LOG.debug("found the {} wake-ups of shard {} in {} ms", keys.size(), shard, millis);
-        }
+        scheduler.serving(shard, site.shards().read(shard, WakeUpKey.FLAG) != null);
+    }
+
+    @Override
+    public List<Ref> keys(int shard, int part, int parts) {
+        return site.shards().refs(shard, WakeUpKey.FLAG.bytes(), part, parts);
     }
 
     /** Writes or deletes keys that are all of one shard, on its primary. */

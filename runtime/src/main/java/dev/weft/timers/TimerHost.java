@@ -12,6 +12,9 @@ public interface TimerHost {
     /** Under the loop lock. */
     boolean serves(int shard);
 
+    /** One of that many shares of a served shard's {@linkplain WakeUpKey keys}, its flag among them. Under the loop lock. */
+    List<Ref> keys(int shard, int part, int parts);
+
     /** Starts a logical thread. Under the loop lock. */
     ThreadId start(String name, Consumer<Visit> body);
 

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Goes to each object when one of its wake-ups is due, for the shards that this node serves. All that it knows is also in
@@ -36,6 +38,13 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class TimerScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(TimerScheduler.class);
+
+    /** A shard's keys are listed in parts, so that the interrupts and errors of a failover do not wait for that. */
+    private static final int LISTING_PARTS = 128;
+
+    private static final long LISTING_GAP_NANOS = 2_000_000;
+
     /** A backlog, as after a restart, is let in at this many firings a round, so that calls keep their share. */
     private static final int STARTS_PER_ROUND = 64;
 
@@ -102,12 +111,33 @@ public final class TimerScheduler {
         this.host = host;
     }
 
-    /** Service of the shard starts here, and these are all its wake-ups. */
-    public void serving(int shard, List<Ref> keys) {
+    /** Service of the shard starts here. One that has never had a wake-up costs nothing more. */
+    public void serving(int shard, boolean mayHaveWakeUps) {
         if (services.remove(shard) != null) {
             forgetUnserved();
         }
-        keys.forEach(key -> add(shard, key));
+        if (mayHaveWakeUps) {
+            Service service = new Service(shard);
+            services.put(shard, service);
+            listSoon(service, 0);
+        }
+    }
+
+    /** A wake-up that is added meanwhile may be found twice. Its second firing finds nothing due. */
+    private void listSoon(Service service, int part) {
+        loop.schedule(LISTING_GAP_NANOS, () -> {
+            if (!isServed(service) || !host.serves(service.shard)) {
+                return;
+            }
+            host.keys(service.shard, part, LISTING_PARTS).stream()
+                    .filter(key -> !key.equals(WakeUpKey.FLAG))
+                    .forEach(key -> add(service.shard, key));
+            if (part + 1 < LISTING_PARTS) {
+                listSoon(service, part + 1);
+            } else {
+                LOG.debug("found the wake-ups of shard {}; this node has {}", service.shard, waiting());
+            }
+        });
     }
 
     /** A shard that is served here has a new wake-up. */
@@ -168,7 +198,11 @@ public final class TimerScheduler {
     }
 
     private boolean isServed(Pending pending) {
-        return pending.service.equals(services.get(pending.service.shard));
+        return isServed(pending.service);
+    }
+
+    private boolean isServed(Service service) {
+        return service.equals(services.get(service.shard));
     }
 
     private void forgetUnserved() {

@@ -59,6 +59,13 @@ class TableTest {
         }
         assertThat(new HashSet<>(copy.refs(Ref.prefix("T")))).isEqualTo(model.keySet());
         assertThat(copy.refs(Ref.prefix("U"))).isEmpty();
+        for (int parts : new int[] {3, 128}) {
+            List<Ref> inParts = new ArrayList<>();
+            for (int part = 0; part < parts; part++) {
+                inParts.addAll(copy.refs(Ref.prefix("T"), part, parts));
+            }
+            assertThat(inParts).isEqualTo(copy.refs(Ref.prefix("T")));
+        }
         assertThat(copy.size()).isEqualTo(model.size());
         model.keySet().forEach(ref -> put(copy, ref, null));
         assertThat(copy.bytes()).isZero();

@@ -109,6 +109,10 @@ final class FlatClass {
         return Optional.of(new FlatClass(codec, parts, scalars));
     }
 
+    Class<?> type() {
+        return type;
+    }
+
     ObjectCodec codec() {
         return codec;
     }
@@ -157,12 +161,15 @@ final class FlatClass {
         return true;
     }
 
-    /** Fills a blank object. False if the bytes are not what {@link #write} gives for today's class. */
+    /** False, and nothing is read, unless this class's type and the length of its head come next. */
+    boolean skipOpening(In in) {
+        return skip(in, opening);
+    }
+
+    /** Fills a blank object from what follows the opening. False if the bytes are not what {@link #write} gives for today's class. */
     boolean read(Object blank, In in) {
         Object owner = type.cast(blank);
-        if (!skip(in, opening)) {
-            return false;
-        }
+
         for (int i = 0; i < primitives.length; i += 2) {
             int width = primitives[i + 1];
             long bits = width == 0 ? in.u8() & 1 : Primitive.read(in, width);
@@ -196,11 +203,11 @@ final class FlatClass {
     }
 
     private static boolean skip(In in, byte[] expected) {
-        if (in.remaining() < expected.length) {
-            return false;
-        }
-        int from = in.skip(expected.length);
-        return Arrays.equals(in.array(), from, from + expected.length, expected, 0, expected.length);
+        int from = in.position();
+        boolean found = in.remaining() >= expected.length
+                && Arrays.equals(in.array(), from, from + expected.length, expected, 0, expected.length);
+        in.skip(found ? expected.length : 0);
+        return found;
     }
 
     /** For a body that has just been written or read. */

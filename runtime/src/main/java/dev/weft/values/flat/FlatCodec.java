@@ -2,15 +2,12 @@ package dev.weft.values.flat;
 
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.Tag;
-import dev.weft.values.format.TypeLayout;
 import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.graph.ObjectTable;
-import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CodecRegistry;
-import dev.weft.values.registry.TypeDescriptor;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,28 +21,14 @@ public final class FlatCodec {
 
     private static final int MOST_VALUES = 16;
 
-    private final CodecRegistry codecs;
     private final FlatScalars scalars;
-
-    private final ClassValue<Optional<FlatClass>> objects = new ClassValue<>() {
-        @Override
-        protected Optional<FlatClass> computeValue(Class<?> type) {
-            return codecs.of(type) instanceof ObjectCodec codec
-                    ? FlatClass.of(codec, codecs, scalars)
-                    : Optional.empty();
-        }
-    };
-
-    private final ClassValue<Optional<FlatClass>> bodies = new ClassValue<>() {
-        @Override
-        protected Optional<FlatClass> computeValue(Class<?> type) {
-            return FlatClass.of(codecs.ofBody(type), codecs, scalars);
-        }
-    };
+    private final FlatClasses objects;
+    private final FlatClasses bodies;
 
     public FlatCodec(CodecRegistry codecs, ConstantFinder constants) {
-        this.codecs = codecs;
-        this.scalars = new FlatScalars(constants, codecs.literals());
+        scalars = new FlatScalars(constants, codecs.literals());
+        objects = new FlatClasses(codecs, codecs::of, scalars);
+        bodies = new FlatClasses(codecs, codecs::ofBody, scalars);
     }
 
     /** False if the values need the general walk. */
@@ -85,7 +68,7 @@ public final class FlatCodec {
         if (value == null || !isObject(value)) {
             return scalars.write(value, out);
         }
-        FlatClass flat = usable(objects.get(value.getClass()));
+        FlatClass flat = objects.maybeOf(value.getClass());
         return flat != null && flat.codec().isOrdinary() && !scalars.isNamed(value) && flat.write(value, out);
     }
 
@@ -127,22 +110,17 @@ public final class FlatCodec {
     }
 
     private Object readObject(In in) {
-        int start = in.skip(1);
-        TypeDescriptor type = codecs.readDescriptor(in);
-        in.rewind(start);
-        if (type.opaque().layout().form() == TypeLayout.Form.OBJECT && type.maybeCodec() instanceof ObjectCodec codec) {
-            FlatClass flat = usable(objects.get(codec.type()));
-            if (flat != null) {
-                Object value = codec.scratch();
-                return flat.read(value, in) ? value : NOT_FLAT;
-            }
+        FlatClass flat = objects.maybeOpening(in);
+        if (flat == null) {
+            return NOT_FLAT;
         }
-        return NOT_FLAT;
+        Object value = RawMemory.blank(flat.type());
+        return flat.read(value, in) ? value : NOT_FLAT;
     }
 
     /** Null if the body needs the general walk. */
     public @Nullable ObjectTable writeState(Out out, Object body) {
-        FlatClass flat = usable(bodies.get(body.getClass()));
+        FlatClass flat = bodies.maybeOf(body.getClass());
         int start = out.size();
         if (flat != null && flat.write(body, out.u8(Tag.VERSION).u8(1))) {
             return flat.table(body);
@@ -153,18 +131,12 @@ public final class FlatCodec {
 
     /** Null if the state needs the general walk, in which case some of the body's fields may have been set. */
     public @Nullable ObjectTable readState(In in, Object blank) {
-        FlatClass flat = usable(bodies.get(blank.getClass()));
+        FlatClass flat = bodies.maybeOf(blank.getClass());
         int start = in.position();
-        if (flat != null && readCount(in) == 1 && flat.read(blank, in) && in.remaining() == 0) {
+        if (flat != null && readCount(in) == 1 && flat.skipOpening(in) && flat.read(blank, in) && in.remaining() == 0) {
             return flat.table(blank);
         }
         in.rewind(start);
         return null;
-    }
-
-    /** Once some objects of a class carry removed fields, only the general walk can tell which. */
-    private static @Nullable FlatClass usable(Optional<FlatClass> known) {
-        FlatClass flat = known.orElse(null);
-        return flat == null || flat.codec().carriesFields() ? null : flat;
     }
 }

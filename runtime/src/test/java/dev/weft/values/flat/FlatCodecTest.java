@@ -89,4 +89,16 @@ class FlatCodecTest {
             assertThat(in.remaining()).isZero();
         }
     }
+
+    record Left(int one) {}
+
+    record Last(int two) {}
+
+    /** Their descriptions are of one length, so they compete for one place in the table of recent types. */
+    @Test
+    void similarClassesAreToldApart() {
+        for (Object value : List.of(new Left(1), new Last(2), new Left(3), new Left(4), new Last(5))) {
+            assertThat(codecs.flat.readOne(new In(walked(value)))).isEqualTo(value);
+        }
+    }
 }

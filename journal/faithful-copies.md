@@ -48,6 +48,12 @@ so it would tick twice as fast.
 A poison pill with a field that is not final was copied, so its consumer never stopped. Naming it would hide a change to it, and
 freezing it would break a tree's `NIL` node later and elsewhere. It is refused where it is copied, if its class compares it with `==`.
 
+## Libraries' constants
+
+We copied each of the 616 public constants of Guava, Vavr, Joda-Time, Commons Lang, Spring's core, Gson and Jackson. For 53, all declared in
+interfaces, the search for a sentinel's field threw `NullPointerException`. With that mended 18 are refused: two thread pools, and 16 that hold a
+`TimeZone` or are a `DateFormat`. Those two classes can change, and have replacements in `java.time`, so they stay refused.
+
 ## Singletons that have `equals`
 
 `writeReplace` is followed only for a class that goes by identity, since for a collection it would copy all of it twice at each load.

@@ -7,7 +7,7 @@ to find what is shared, and into reading strings that have not changed.
 
 - *Encode only the marked fields.* A large state is mostly one field, such as a map.
 - *A write barrier.* It costs all code, and cannot see into the JDK's collections.
-- *Compare with a tape of the last save.* Chosen. It still looks at every mutable object, so it trusts no marks, and it
+- *Compare with a log of what the last save wrote.* Chosen. It still looks at every mutable object, so it trusts no marks, and it
   gives the very bytes of a fresh encoding. The format does not change, and `RevisionTest` can compare the two.
 
 **Measured.** A `HashMap` from strings to objects with a string and an `int`, one of which changes before each save. CPU
@@ -21,8 +21,8 @@ time of one save, the medians of seven rounds in two runs, on a loaded AMD EPYC 
 
 That halves the cost, which still grows with the state. Many small objects remain the way to be fast.
 
-**Limits.** A tape costs memory, so only the last 8 bodies of over 16 KB have one, held softly. A revision gives up where
-an edit would renumber a shared object or a type, and a body whose revisions fail gets a tape less and less often.
+**Limits.** A log costs memory, so only the last 8 bodies of over 16 KB have one, held softly. A revision gives up where
+an edit would renumber a shared object or a type, and a body whose revisions fail gets a log less and less often.
 
 # Saving only what has changed
 
@@ -38,7 +38,7 @@ the floor of the path: four copies of the state and two comparisons, most of the
 | A card table by identity hash | Other objects' stores would dirty a third of the blocks on a busy node. |
 | The write barrier, which escaped state had brought meanwhile | Chosen. The options above it in this file had turned it down for a cost that is now paid anyway. |
 
-An `Outline` maps each object to a block of about 2 KB. A hash table's call sites also report the key, since listing the table to
+A `StateIndex` maps each object to a block of about 2 KB. A hash table's call sites also report the key, since listing the table to
 find a new entry would alone take several milliseconds. The state stays one array, which an edit of equal length overwrites. A rope would
 spare an insertion its one copy, but every reader of a state would have had to change.
 

@@ -70,3 +70,31 @@ code, which would have to be compiled again for every class in every process; th
 
 Keeping recent stack frames with their bytes took an exception of 20 frames from 1,112 allocated bytes to 528 when written, and from
 4,632 to 312 when read. The times fell too, but the load differed too much between those two runs to say how far.
+
+**What is left.** We expected growing buffers and second copies in the codec, since `wire` and `values` together were 11% of a node's
+CPU under `peak` (3 nodes, 800 plans a second) and 30% of its allocation. But only about 4 of the 11 points were the codec, half of
+them for exceptions and the one state that has a map. The rest was the buffers' primitives under messages and the log. A flat value is written with no
+allocation but its final array, so the other bytes are the callers' to save.
+
+- `Out.reserve` was a real call for every number, because the compiler had inlined `grow` into it and then found it too large.
+  `grow` is now too long to inline. Its gain alone was not measured, since only a whole node shows the fault.
+- Tables of recent flat classes took the reading of a record from 80, 82 and 118 ns to 66, 67 and 99 ns in alternating runs on a loaded
+  machine. Saving and loading a flat state stayed level, within the noise.
+
+## The packages
+
+**Problem.** The codec had grown to 83 classes in one package, most of them in one cycle. Every type's codec took the writer or the
+reader itself, and through it the registry, which held everything else.
+
+| Cycle | How it was broken |
+| --- | --- |
+| Codecs and walks | A codec sees only `WriteContext`, `ReadContext` and `GraphNode`. The few that need class names get `AppClasses` when they are made. |
+| The writer and the two incremental savers | The writer reports to a `WriteListener` and asks a `Numbering`. It no longer knows who they are. |
+| Constants, which the writer asks about, and which write their own contents | The writer asks a `ConstantFinder`. The constants use a second `GraphCodec` that knows only sentinels, and add their readers to the registry. |
+| A class's codec and its `FlatClass` | The short cut keeps its own table. |
+
+An interface for the registry was rejected: filling the one concrete class from above does as well. The old and the new code, in one JVM, gave
+the same bytes for 5,000 random graphs and 234 other samples, as calls and as states.
+
+**A wrong guess** was that a move of classes cannot change behaviour. The weaver knew the runtime by exact package names, and the write barrier
+knew the codec's frames by one class's package. No test failed for the second; `aSaveMayHashAConstantThatKeepsItsHash` now covers it.

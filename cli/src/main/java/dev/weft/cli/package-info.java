@@ -1,2 +1,5 @@
-/** The {@code weft} command: one class for each subcommand, listed in {@link dev.weft.cli.Main}. */
+/**
+ * The {@code weft} command. {@link dev.weft.cli.Main} lists the subcommands, each of which is one class in a
+ * subpackage.
+ */
 package dev.weft.cli;

@@ -1,0 +1,57 @@
+package dev.weft.cli.admin;
+
+import dev.weft.cli.common.AppOption;
+import dev.weft.cli.common.Console;
+import dev.weft.cli.common.DirOption;
+import dev.weft.local.UserError;
+import dev.weft.objects.AppCode;
+import dev.weft.weave.AppLoader;
+import dev.weft.weave.ContestedFields.Finding;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "check-app",
+        description = "Tries a new application on every saved object of a running cluster, and changes nothing.")
+public final class CheckAppCommand implements Callable<Integer> {
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Mixin
+    AppOption app = new AppOption();
+
+    @Option(
+            names = "--beside",
+            paramLabel = "OLD.jar",
+            description = "For a rolling restart: the running application, which must read what the new one saves."
+                    + " Repeat it for each library.")
+    List<Path> beside = new ArrayList<>();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
+        AppCode next = app.load();
+        warnOfContestedFields(next);
+        long objects = AppCheck.run(dir.config(), next, running);
+        System.out.println("The new code can take over all " + Console.count(objects, "object") + ".");
+        return 0;
+    }
+
+    private static void warnOfContestedFields(AppCode code) {
+        List<Finding> findings = ((AppLoader) code.loader()).contestedFields();
+        for (Finding finding : findings) {
+            System.out.println("warning: " + finding.field() + " is changed under the monitor by "
+                    + finding.withMonitor() + ", and without it by " + finding.withoutMonitor() + ".");
+        }
+        if (!findings.isEmpty()) {
+            System.out.println(
+                    "Such a call may save a holder's unreleased writes, which then stay if the holder fails."
+                            + " Where a hold must be all or nothing, make the method synchronized or give it a field of its own.");
+        }
+    }
+}

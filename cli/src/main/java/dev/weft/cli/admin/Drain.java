@@ -1,0 +1,115 @@
+package dev.weft.cli.admin;
+
+import dev.weft.cli.common.Console;
+import dev.weft.local.Progress;
+import dev.weft.local.UserError;
+import dev.weft.membership.Admin;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.ClusterStatus.MemberInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Empties nodes. A node's shards leave first, but objects in use stay on it until they fall idle, and so do the threads
+ * that started on it; only the node knows of those.
+ */
+final class Drain {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    /** How long copying may go on past the deadline before the command stops watching it. */
+    private static final Duration COPY_LIMIT = Duration.ofMinutes(10);
+
+    private final Admin admin;
+    private final Tool tool;
+    private final Duration deadline;
+    private final Progress progress = new Progress(Console::say);
+
+    /** @param deadline after which threads that are still on a node are failed */
+    Drain(Admin admin, Tool tool, Duration deadline) {
+        this.admin = admin;
+        this.tool = tool;
+        this.deadline = deadline;
+    }
+
+    /** Returns when the nodes can be stopped without failing a thread, and every shard has all its copies. */
+    void run(List<String> nodes) throws InterruptedException {
+        ClusterStatus before = admin.status(Tool.ANSWER_LIMIT);
+        long staying = nodes(before).stream()
+                .filter(node ->
+                        !node.draining() && !nodes.contains(node.profile().name()))
+                .count();
+        if (staying < 2) {
+            throw new UserError("every object needs two copies, and only " + staying + " other nodes would take them;"
+                    + " add nodes first");
+        }
+        nodes.forEach(node -> admin.drain(node, Tool.ANSWER_LIMIT));
+        long due = System.nanoTime() + deadline.toNanos();
+        // Twice, since a caller with an old view may have been on its way at the first.
+        for (int emptyPolls = 0; ; Thread.sleep(POLL)) {
+            long late = System.nanoTime() - due;
+            Optional<String> left = whatIsLeft(nodes, late > 0);
+            emptyPolls = left.isPresent() ? 0 : emptyPolls + 1;
+            if (emptyPolls == 2) {
+                return;
+            }
+            left.ifPresent(progress::report);
+            if (late > COPY_LIMIT.toNanos()) {
+                throw new UserError(String.join(", ", nodes) + " must not be stopped yet: " + left.orElse("it is busy")
+                        + "; `weft status` shows how far the drain is");
+            }
+        }
+    }
+
+    /** Returns when no thread that the client started is left, or at the deadline. Nothing keeps new ones away. */
+    void awaitIdle(String client) throws InterruptedException {
+        long due = System.nanoTime() + deadline.toNanos();
+        for (MemberInfo member : admin.status(Tool.ANSWER_LIMIT).members()) {
+            while (member.profile().name().equals(client) && isBusy(member)) {
+                if (System.nanoTime() - due > 0) {
+                    sayDeadlineHasPassed(client);
+                    return;
+                }
+                progress.report("threads are still on " + client);
+                Thread.sleep(POLL);
+            }
+        }
+    }
+
+    private boolean isBusy(MemberInfo member) throws InterruptedException {
+        return Tool.retrying(() -> tool.threads().isBusy(member.incarnation()));
+    }
+
+    private static void sayDeadlineHasPassed(String name) {
+        Console.say("the deadline has passed; failing the threads that are still on " + name);
+    }
+
+    private Optional<String> whatIsLeft(List<String> nodes, boolean late) throws InterruptedException {
+        ClusterStatus status = admin.status(Tool.ANSWER_LIMIT);
+        for (MemberInfo node : nodes(status)) {
+            String name = node.profile().name();
+            if (!nodes.contains(name)) {
+                continue;
+            }
+            if (node.copies() > 0) {
+                return Optional.of(name + " serves " + node.primaries() + " shards and holds " + node.copies());
+            }
+            if (isBusy(node)) {
+                if (late) {
+                    sayDeadlineHasPassed(name);
+                    admin.evict(node.incarnation(), Tool.ANSWER_LIMIT);
+                }
+                return Optional.of("threads are still on " + name);
+            }
+        }
+        return status.shardsFullyCopied() == status.shards()
+                ? Optional.empty()
+                : Optional.of(status.shardsFullyCopied() + " of " + status.shards() + " shards have all their copies");
+    }
+
+    static List<MemberInfo> nodes(ClusterStatus status) {
+        return status.members().stream()
+                .filter(member -> member.profile().isNode())
+                .toList();
+    }
+}

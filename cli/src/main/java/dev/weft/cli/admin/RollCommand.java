@@ -1,0 +1,116 @@
+package dev.weft.cli.admin;
+
+import dev.weft.cli.common.AppOption;
+import dev.weft.cli.common.Console;
+import dev.weft.cli.common.DirOption;
+import dev.weft.cli.common.Names;
+import dev.weft.local.LocalCluster;
+import dev.weft.local.LocalProcess;
+import dev.weft.local.Role;
+import dev.weft.local.Undo;
+import dev.weft.local.UserError;
+import dev.weft.membership.Admin;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.ClusterStatus.MemberInfo;
+import dev.weft.objects.AppCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "roll",
+        description = "Restarts every process in turn, on this application and this Weft, while the cluster serves.")
+public final class RollCommand implements Callable<Integer> {
+    private static final Duration READY_LIMIT = Duration.ofMinutes(10);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int LEAST_NODES = 3;
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Mixin
+    AppOption app = new AppOption();
+
+    @Mixin
+    DeadlineOption deadline = new DeadlineOption();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Duration drainLimit = deadline.duration();
+        AppCode next = app.load();
+        LocalCluster cluster = dir.localCluster();
+        cluster.whyNotReady().ifPresent(why -> {
+            throw new UserError("the cluster must be ready before it is rolled, but " + why);
+        });
+        try (Admin admin = Admin.connect(cluster.config())) {
+            ClusterStatus status = admin.status(Tool.ANSWER_LIMIT);
+            List<MemberInfo> nodes = Drain.nodes(status);
+            if (nodes.stream().filter(node -> !node.draining()).count() < LEAST_NODES) {
+                throw new UserError("a rolling restart needs " + LEAST_NODES + " nodes that are not drained; add some,"
+                        + " or use `weft cluster down` and `weft cluster up`");
+            }
+            List<AppCode> running =
+                    cluster.installedApps().stream().map(AppCode::load).toList();
+            Console.say("the new code can take over all "
+                    + Console.count(AppCheck.run(cluster.config(), next, running), "object"));
+            cluster.installApp(app.jars);
+            rollControllers(cluster, admin, status.leader());
+            try (Tool tool = Tool.join(cluster.config(), "roll")) {
+                Drain drain = new Drain(admin, tool, drainLimit);
+                Optional<LocalProcess> console = cluster.console().filter(LocalProcess::alive);
+                for (MemberInfo node : nodes) {
+                    rollNode(cluster, admin, drain, node);
+                }
+                if (console.isPresent()) {
+                    drain.awaitIdle(Names.ofConsole(console.get().pid()));
+                    restart(cluster, console.get().name());
+                }
+            }
+            cluster.removeEarlierApps();
+        }
+        System.out.println("Every process in " + cluster.dir() + " has been restarted on the new code.");
+        return 0;
+    }
+
+    /** The leader goes last, so that there is one election. */
+    private static void rollControllers(LocalCluster cluster, Admin admin, int leader) throws InterruptedException {
+        List<LocalProcess> controllers = cluster.processes().stream()
+                .filter(process -> process.role() == Role.CONTROLLER)
+                .toList();
+        for (int i = 1; i <= controllers.size(); i++) {
+            int index = (leader + i) % controllers.size();
+            String name = controllers.get(index).name();
+            restart(cluster, name);
+            // Until the others hear from the new process, "ready" speaks of the old one.
+            long pid = cluster.process(name).pid();
+            while (admin.awaitReady(READY_LIMIT).controllers().get(index).pid() != pid) {
+                Thread.sleep(POLL);
+            }
+        }
+    }
+
+    /** A node that an operator has drained stays so. Any other is taken back, also if the command is stopped. */
+    private static void rollNode(LocalCluster cluster, Admin admin, Drain drain, MemberInfo node)
+            throws InterruptedException {
+        String name = node.profile().name();
+        try (Undo takeBack = new Undo(() -> admin.undrain(name, Tool.ANSWER_LIMIT))) {
+            if (node.draining()) {
+                takeBack.cancel();
+            }
+            Console.say("draining " + name);
+            drain.run(List.of(name));
+            restart(cluster, name);
+            cluster.awaitReady(READY_LIMIT);
+        }
+        cluster.awaitReady(READY_LIMIT);
+    }
+
+    private static void restart(LocalCluster cluster, String name) throws InterruptedException {
+        Console.say("restarting " + name);
+        cluster.stop(name);
+        cluster.start(name);
+    }
+}

@@ -1,0 +1,136 @@
+package dev.weft.cli.admin;
+
+import dev.weft.cli.common.Console;
+import dev.weft.cli.common.DirOption;
+import dev.weft.cli.common.Names;
+import dev.weft.local.Role;
+import dev.weft.membership.Admin;
+import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.Profile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Shows a cluster's members and health. Exits with 0 if it is ready, else 1.")
+public final class StatusCommand implements Callable<Integer> {
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Option(names = "--json", description = "Prints JSON.")
+    boolean json;
+
+    @Option(names = "--wait", paramLabel = "SECONDS", description = "First waits up to this long for it to be ready.")
+    int waitSeconds;
+
+    private record Report(
+            boolean ready,
+            List<String> whyNotReady,
+            long epoch,
+            int shards,
+            int shardsServed,
+            int shardsFullyCopied,
+            List<Row> members,
+            List<String> evictions) {}
+
+    private record Row(
+            String name, String role, String machine, String address, long pid, String state, int serves, int copies) {}
+
+    @Override
+    public Integer call() {
+        Report report;
+        try (Admin admin = Admin.connect(dir.config())) {
+            report = report(
+                    waitSeconds > 0
+                            ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
+                            : admin.status(Tool.ANSWER_LIMIT));
+        }
+        if (json) {
+            Console.printJson(report);
+        } else {
+            print(report);
+        }
+        return report.ready() ? 0 : 1;
+    }
+
+    private static Report report(ClusterStatus status) {
+        List<Row> rows = Stream.concat(
+                        status.controllers().stream().map(controller -> row(controller, status.leader())),
+                        status.members().stream()
+                                .map(StatusCommand::row)
+                                .sorted(Comparator.comparing(Row::role)
+                                        .reversed()
+                                        .thenComparingInt(row -> row.name().length())
+                                        .thenComparing(Row::name)))
+                .toList();
+        return new Report(
+                status.ready(),
+                status.whyNotReady(),
+                status.epoch(),
+                status.shards(),
+                status.shardsServed(),
+                status.shardsFullyCopied(),
+                rows,
+                status.evictions().stream()
+                        .map(gone ->
+                                gone.title() + " was evicted in epoch " + gone.epoch() + " because " + gone.reason())
+                        .toList());
+    }
+
+    private static Row row(ClusterStatus.ControllerInfo controller, int leader) {
+        String state = controller.index() == leader ? "leading" : "following";
+        if (!controller.reachable()) {
+            state = "unreachable";
+        } else if (!controller.caughtUp()) {
+            state = "catching up";
+        }
+        return new Row(
+                Names.ofController(controller.index()),
+                Role.CONTROLLER.toString(),
+                controller.machine(),
+                controller.address().toString(),
+                controller.pid(),
+                state,
+                0,
+                0);
+    }
+
+    private static Row row(ClusterStatus.MemberInfo member) {
+        Profile profile = member.profile();
+        String state = "up";
+        if (member.silentMillis() > 1000) {
+            state = "silent";
+        } else if (member.draining()) {
+            state = member.copies() == 0 ? "drained" : "draining";
+        }
+        return new Row(
+                profile.name(),
+                (profile.isNode() ? Role.NODE : Role.CLIENT).toString(),
+                profile.machine(),
+                profile.address().toString(),
+                profile.process().pid(),
+                state,
+                member.primaries(),
+                member.copies());
+    }
+
+    private static void print(Report report) {
+        List<List<Object>> rows = new ArrayList<>();
+        rows.add(List.of("NAME", "ROLE", "MACHINE", "ADDRESS", "STATE", "SERVES", "COPIES"));
+        for (Row row : report.members()) {
+            rows.add(List.of(
+                    row.name(), row.role(), row.machine(), row.address(), row.state(), row.serves(), row.copies()));
+        }
+        Console.printTable(rows);
+        report.evictions().forEach(System.out::println);
+        System.out.println("Of " + report.shards() + " shards, " + report.shardsServed() + " are served and "
+                + report.shardsFullyCopied() + " have all their copies.");
+        System.out.println(report.ready() ? "Ready." : "Not ready: " + String.join("; ", report.whyNotReady()));
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.cli.admin;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.cli.common.Console;
+import dev.weft.cli.common.Hosts;
+import dev.weft.cli.common.Serving;
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.UserError;
+import dev.weft.member.Member;
+import dev.weft.member.MemberOptions;
+import dev.weft.model.Address;
+import dev.weft.objects.AppCode;
+import dev.weft.thread.SavedStates;
+import dev.weft.thread.ThreadRuntime;
+import java.time.Duration;
+
+/** A command as a client of the cluster, with no application of its own. */
+final class Tool implements AutoCloseable {
+    /** How long a command waits for the controllers to answer. */
+    static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
+
+    private static final Duration JOIN_LIMIT = Duration.ofSeconds(30);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+    private static final int TRIES = 30;
+
+    private final Member member;
+
+    /** Work that a failure in the cluster may break off, and that can start again. */
+    interface Attempt<T, E extends Exception> {
+        T run() throws E;
+    }
+
+    private Tool(Member member) {
+        this.member = member;
+    }
+
+    static Tool join(ClusterConfig config, String name) {
+        return join(config, name, Tool.class.getClassLoader());
+    }
+
+    /** The classes need not be the nodes'. */
+    static Tool join(ClusterConfig config, String name, ClassLoader classes) {
+        Address address = new Address(Hosts.facing(config), 0);
+        MemberOptions options = MemberOptions.client(
+                config, name, Hosts.defaultMachine(address.host()), address, new AppCode(classes, ""));
+        Member member = Serving.start(name, () -> Member.start(options));
+        Serving.atExit(member::close);
+        return Serving.start(name, () -> {
+            member.awaitJoined(JOIN_LIMIT);
+            return new Tool(member);
+        });
+    }
+
+    ThreadRuntime threads() {
+        return member.threads();
+    }
+
+    SavedStates states() {
+        return new SavedStates(threads());
+    }
+
+    static <T, E extends Exception> T retrying(Attempt<T, E> attempt) throws E, InterruptedException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return attempt.run();
+            } catch (ThreadFailedError e) {
+                if (tries == TRIES) {
+                    throw new UserError(e.getMessage() + "; try again once `weft status` says that it is ready", e);
+                }
+                Console.say(e.getMessage() + "; starting again");
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        member.close();
+    }
+}

@@ -1,0 +1,167 @@
+package dev.weft.cli.process;
+
+import dev.weft.cli.common.AppOption;
+import dev.weft.cli.common.Console;
+import dev.weft.cli.common.DirOption;
+import dev.weft.cli.common.Hosts;
+import dev.weft.cli.common.Names;
+import dev.weft.cli.common.Serving;
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.Installation;
+import dev.weft.local.Role;
+import dev.weft.local.Server;
+import dev.weft.local.StartCache;
+import dev.weft.local.Supervisor;
+import dev.weft.local.UserError;
+import dev.weft.model.Address;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "machine",
+        description = "Runs this machine's nodes, and its controller if it has one. Restarts any that die.")
+public final class MachineCommand implements Callable<Integer> {
+    static final int FIRST_NODE_PORT = 7401;
+
+    private static final Duration LOOK_UP_EVERY = Duration.ofSeconds(1);
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Mixin
+    AppOption app = new AppOption();
+
+    @Option(names = "--nodes", required = true, paramLabel = "N", description = "How many nodes to run here.")
+    int nodes;
+
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "Where the other machines reach this one. Default: its address on the route to the"
+                    + " controllers.")
+    @Nullable
+    String host;
+
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            converter = Names.class,
+            description = "The machine's name, the same at each start. Its nodes are NAME-1, NAME-2 and so on."
+                    + " Default: its host.")
+    @Nullable
+    String name;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "The first node's port; the others count up from it. Default: ${DEFAULT-VALUE}.")
+    int port = FIRST_NODE_PORT;
+
+    @Option(
+            names = "--data",
+            paramLabel = "FOLDER",
+            description = "Holds a folder for each process. Default: DIR/data.")
+    @Nullable
+    Path data;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (nodes < 0 || port < 1 || (long) port + nodes > 65_536) {
+            throw new UserError("--nodes " + nodes + " from --port " + port + " is not a range of ports");
+        }
+        // Refuses a missing or broken jar once, and not at each restart of each node.
+        app.load();
+        ClusterConfig config = dir.config();
+        String here = host != null ? host : Hosts.facing(config);
+        List<Address> unplaced = new ArrayList<>(config.controllers());
+        Map<String, ProcessBuilder> commands = controllerCommands(config, here, unplaced);
+        commands.putAll(nodeCommands(config, here));
+        if (commands.isEmpty() && unplaced.isEmpty()) {
+            throw new UserError(
+                    "no controller has this machine's address and --nodes is 0, so there is nothing to run");
+        }
+        StartCache.makeIfMissing(Console::say);
+        Supervisor supervisor = new Supervisor(System.out::println);
+        Serving.atExit(() -> {
+            supervisor.close();
+            // An orderly stop is a success, whichever signal asked for it.
+            Runtime.getRuntime().halt(0);
+        });
+        commands.forEach(supervisor::add);
+        unplaced.forEach(address -> Console.say("cannot find the host of the controller " + address
+                + " now; it will be started here if it turns out to be this machine"));
+        while (!unplaced.isEmpty()) {
+            Thread.sleep(LOOK_UP_EVERY);
+            controllerCommands(config, here, unplaced).forEach(supervisor::add);
+        }
+        Serving.untilStopped();
+        return 0;
+    }
+
+    /** Nodes that have less than a core each would lose it to the optimising compiler for minutes after each start. */
+    private List<String> nodeOptions() {
+        String heap = Server.heapOption(nodes);
+        return nodes > Runtime.getRuntime().availableProcessors()
+                ? List.of(heap, "-XX:TieredStopAtLevel=1")
+                : List.of(heap);
+    }
+
+    /**
+     * The commands of those unplaced controllers that are this machine's. A controller stays unplaced while its name does
+     * not resolve: a container's name comes and goes with it, and this machine's own may come late.
+     */
+    private Map<String, ProcessBuilder> controllerCommands(ClusterConfig config, String here, List<Address> unplaced) {
+        Map<String, ProcessBuilder> commands = new LinkedHashMap<>();
+        for (Address address : List.copyOf(unplaced)) {
+            Optional<InetAddress> found = Hosts.find(address.host());
+            Optional<InetAddress> own = Hosts.find(here);
+            if (found.isEmpty() || own.isEmpty()) {
+                continue;
+            }
+            unplaced.remove(address);
+            if (found.equals(own)) {
+                Hosts.requireUsable(address, config);
+                String controller = Names.ofController(config.controllers().indexOf(address));
+                List<String> args = Server.controllerArgs(dir.path, machine(here), address, dataDir(controller));
+                commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
+            }
+        }
+        return commands;
+    }
+
+    private String machine(String here) {
+        return name != null ? name : Hosts.defaultMachine(here);
+    }
+
+    private Path dataDir(String process) {
+        return Objects.requireNonNullElse(data, dir.path.resolve("data")).resolve(process);
+    }
+
+    private Map<String, ProcessBuilder> nodeCommands(ClusterConfig config, String here) {
+        String machine = machine(here);
+        Map<String, ProcessBuilder> commands = new LinkedHashMap<>();
+        for (int index = 0; index < nodes; index++) {
+            Address address = new Address(here, port + index);
+            Hosts.requireUsable(address, config);
+            if (config.controllers().contains(address)) {
+                throw new UserError(address + " is a controller's; give the nodes other ports with --port");
+            }
+            String node = machine + "-" + (index + 1);
+            List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataDir(node), app.jars);
+            commands.put(node, Installation.current().command(Role.NODE, nodeOptions(), args));
+        }
+        return commands;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.weft.cli.survey;
+
+import dev.weft.cli.common.Console;
+import dev.weft.inspect.CallTime;
+import dev.weft.survey.Coverage;
+import dev.weft.survey.SlowCalls;
+import dev.weft.survey.Surveyor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "slow", description = "Shows the methods that took the most time lately, and the slowest calls.")
+public final class SlowCommand extends SurveyCommand<SlowCalls> {
+    private static final List<Object> PARTS = List.of("OWN", "ONWARD", "LOCK", "WAIT", "TOTAL");
+
+    @Option(
+            names = "--by",
+            paramLabel = "TIME",
+            description = "Ranks by own, lock, wait or total time. Default: ${DEFAULT-VALUE}.")
+    String by = "own";
+
+    @Option(
+            names = "--minutes",
+            paramLabel = "N",
+            description = "How far back to look, up to 15. Default: ${DEFAULT-VALUE}.")
+    int minutes = 5;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Rows in each list. Default: ${DEFAULT-VALUE}.")
+    int limit = 10;
+
+    @Override
+    SlowCalls survey(Surveyor surveyor) throws InterruptedException {
+        CallTime.Rank rank = CallTime.Rank.parse(by);
+        return SlowCalls.of(surveyor.begin(), rank, minutes, limit);
+    }
+
+    @Override
+    Coverage coverage(SlowCalls report) {
+        return report.coverage();
+    }
+
+    @Override
+    void print(SlowCalls report) {
+        String period = "the last " + Console.count(minutes, "minute");
+        if (report.methods().isEmpty()) {
+            line("No call with any " + by + " time has ended in " + period
+                    + ". `weft threads` lists those that have not ended.");
+            return;
+        }
+        line("Methods, by their " + by + " time in " + period + ". Times are means.");
+        List<List<Object>> rows = new ArrayList<>();
+        rows.add(row(List.of("METHOD", "CALLS"), PARTS, List.of("LONGEST " + by.toUpperCase(Locale.ROOT), "IN KEY")));
+        for (SlowCalls.Method method : report.methods()) {
+            rows.add(row(
+                    List.of(method.type() + "." + method.method(), method.calls()),
+                    parts(method.meanMillis()),
+                    List.of(fine(method.longestMillis()), method.longestKey())));
+        }
+        Console.printTable(rows);
+        if (!report.slowest().isEmpty()) {
+            line("");
+            line("The slowest calls, by " + by + " time.");
+            printCalls(report.slowest());
+        }
+        line("");
+        line(
+                "OWN is what is left after ONWARD (calls of other objects, and joins), LOCK (queueing) and WAIT (in wait).");
+    }
+
+    private static void printCalls(List<SlowCalls.Call> calls) {
+        List<List<Object>> rows = new ArrayList<>();
+        rows.add(row(List.of("CALL"), PARTS, List.of("ON", "THREAD", "ENDED")));
+        for (SlowCalls.Call call : calls) {
+            rows.add(row(
+                    List.of(call.type() + "[" + call.key() + "]." + call.method()),
+                    parts(call.millis()),
+                    List.of(call.member(), call.thread(), time(call.agoMillis()) + " ago")));
+        }
+        Console.printTable(rows);
+    }
+
+    private static List<Object> row(List<Object> before, List<Object> parts, List<Object> after) {
+        return Stream.of(before, parts, after).flatMap(List::stream).toList();
+    }
+
+    private static List<Object> parts(SlowCalls.Millis millis) {
+        return Stream.of(millis.own(), millis.onward(), millis.lock(), millis.waiting(), millis.total())
+                .<Object>map(SlowCommand::fine)
+                .toList();
+    }
+
+    private static String fine(double millis) {
+        return millis == 0
+                ? "-"
+                : millis < 10 ? String.format(Locale.ROOT, "%.2f ms", millis) : time(Math.round(millis));
+    }
+}

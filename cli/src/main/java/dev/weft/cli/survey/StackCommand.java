@@ -1,0 +1,55 @@
+package dev.weft.cli.survey;
+
+import dev.weft.inspect.ThreadState;
+import dev.weft.model.ThreadId;
+import dev.weft.survey.Coverage;
+import dev.weft.survey.StitchedStack;
+import dev.weft.survey.Surveyor;
+import dev.weft.survey.ThreadSummary;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "stack",
+        description = "Shows one thread's stack across all nodes, with the locks that it holds and awaits.")
+public final class StackCommand extends SurveyCommand<StitchedStack> {
+    @Parameters(paramLabel = "ID", description = "As `weft threads` shows it.")
+    String id = "";
+
+    @Override
+    StitchedStack survey(Surveyor surveyor) throws InterruptedException {
+        ThreadId thread = ThreadId.parse(id);
+        return StitchedStack.of(surveyor.begin(), thread);
+    }
+
+    @Override
+    Coverage coverage(StitchedStack report) {
+        return report.coverage();
+    }
+
+    @Override
+    void print(StitchedStack report) {
+        ThreadSummary thread = report.thread();
+        line("Thread " + label(thread.id(), thread.name()) + " is " + thread.state() + "; it began "
+                + time(thread.ageMillis()) + " ago on " + thread.origin() + ".");
+        if (thread.death() != null) {
+            line("It was declared dead: " + thread.death());
+        }
+        if (thread.stateMillis() != null) {
+            boolean queues = thread.state().equals(ThreadState.BLOCKED.toString());
+            line((queues ? "It has queued for " : "It has waited on ") + thread.object() + " for "
+                    + time(thread.stateMillis()) + (queues ? ", behind thread " + thread.holder() + "." : "."));
+        }
+        for (StitchedStack.Step step : report.path().reversed()) {
+            line("  on " + step.member()
+                    + (step.missing() ? ", which gave no answer" : "")
+                    + (step.object() == null ? "" : ", in " + step.object())
+                    + (step.locked() ? " (locked)" : ""));
+            step.lines().forEach(frame -> line("      at " + frame));
+        }
+        thread.holds().forEach(hold -> line("Holds " + hold.object() + " on " + hold.member() + "."));
+        if (report.moving()) {
+            line("The thread moved while the nodes answered, so this is only the start of its path.");
+        }
+    }
+}

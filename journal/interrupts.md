@@ -59,6 +59,9 @@ only be cheap, so the second tracker, the candidates and the reports of moving a
 The usual reason for an overdue interrupt is that the head's own node is lost, and no broadcast helps then. So the tracker's answer
 decides how much of the budget a round may use, and such interrupts get an eighth.
 
+Without reports, the slowest cancels at `peak` on 8 nodes were those of moving heads: while the nodes caught up after a kill, each of up to ten hops
+waited 10 to 40 ms for a batch. So a tracker that cannot place a head says so at once, and the interrupt takes a round early if that is cheap.
+
 | also weighed | why not |
 | --- | --- |
 | No tracker: heartbeats tell the origin, and a broadcast does the rest | It saves the last packet a plan. But with the origin paused every cancel needs a round, 12,000 packets in 3 s at 400 nodes |

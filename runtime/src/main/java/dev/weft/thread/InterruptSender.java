@@ -30,7 +30,7 @@ final class InterruptSender {
     private static final long BROADCAST_AFTER_NANOS = HeadReports.REST_NANOS;
 
     private static final long LAST_RESORT_NANOS = 1_000 * Limits.MILLI;
-    private static final long ROUND_NANOS = 20 * Limits.MILLI;
+    private static final long ROUND_NANOS = 10 * Limits.MILLI;
     private static final int INTERRUPTS_PER_ROUND = 256;
 
     /** A round pauses after this many nodes, so that other interrupts do not wait behind all its writes. */
@@ -38,7 +38,7 @@ final class InterruptSender {
 
     /** An unacknowledged interrupt passes through these in order. */
     private enum Stage {
-        /** One copy has gone to the tracker. */
+        /** One copy has gone to the tracker. If that cannot place the head, it waits for a round that is cheap. */
         SENT,
         /** The tracker and the origin have been asked to pass a copy on, and the tracker to say where the head is. */
         SEARCHING,
@@ -88,7 +88,9 @@ final class InterruptSender {
     }
 
     private void search(Sent sent) {
+        awaitingRound.remove(sent);
         sent.stage = Stage.SEARCHING;
+        sent.clue = Clue.TRACKER_SILENT;
         sent.nextStage = loop.schedule(BROADCAST_AFTER_NANOS, () -> awaitRound(sent));
         ThreadId thread = sent.interrupt.thread();
         messenger.send(trackers.of(thread), Lane.URGENT, sent.interrupt.on(Leg.SEARCH));
@@ -98,7 +100,10 @@ final class InterruptSender {
     /** The sender may be the only one that can reach the head. */
     void redirected(Redirect redirect) {
         Sent sent = unacknowledged.get(redirect.number());
-        if (sent != null) {
+        if (sent != null && sent.stage == Stage.SENT) {
+            sent.clue = Clue.NOT_YET_LATE;
+            joinRound(sent);
+        } else if (sent != null) {
             sent.clue = redirect.member() == 0 ? Clue.PLACE_UNKNOWN : Clue.PLACE_SILENT;
             if (redirect.member() != 0) {
                 messenger.send(redirect.member(), Lane.URGENT, sent.interrupt.on(Leg.TO_NAMED));
@@ -109,6 +114,10 @@ final class InterruptSender {
     private void awaitRound(Sent sent) {
         sent.stage = Stage.BROADCAST;
         sent.nextStage = loop.schedule(LAST_RESORT_NANOS, () -> leaveToOrigin(sent));
+        joinRound(sent);
+    }
+
+    private void joinRound(Sent sent) {
         awaitingRound.add(sent);
         if (!roundIsDue) {
             roundIsDue = true;
@@ -173,11 +182,11 @@ final class InterruptSender {
             if (sent.nextStage != null) {
                 sent.nextStage.cancel();
             }
-            switch (sent.stage) {
-                case SENT -> policy.answeredIn(loop.nanoTime() - sent.atNanos);
-                case SEARCHING -> {}
-                case BROADCAST -> awaitingRound.remove(sent);
-                case LEFT_TO_ORIGIN -> messenger.expect(sent.interrupt.thread().origin(), -1);
+            awaitingRound.remove(sent);
+            if (sent.stage == Stage.SENT) {
+                policy.answeredIn(loop.nanoTime() - sent.atNanos);
+            } else if (sent.stage == Stage.LEFT_TO_ORIGIN) {
+                messenger.expect(sent.interrupt.thread().origin(), -1);
             }
             sent.done.complete(null);
         }

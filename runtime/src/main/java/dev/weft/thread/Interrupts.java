@@ -138,6 +138,7 @@ final class Interrupts {
         Place place = places.get(interrupt.thread());
         if (place == null) {
             messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_ORIGIN));
+            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
         } else {
             messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
         }

@@ -186,7 +186,7 @@ sealed interface Message extends Writable {
         }
     }
 
-    /** Answers a search: the head was last reported by that member. With 0, the sender does not know where it is. */
+    /** To an interrupt's sender: the head was last reported by that member. With 0, its place is not known. */
     record Redirect(long number, long member) implements Message {
         @Override
         public void write(Out out) {

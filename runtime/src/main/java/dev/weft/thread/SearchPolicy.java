@@ -16,13 +16,15 @@ final class SearchPolicy {
     /** This many more copies in a packet cost its two ends about as much as the packet. */
     private static final int COPIES_PER_PACKET = 64;
 
-    /** What a search has shown. The less a broadcast is likely to help, the more of the bucket it leaves to others. */
+    /** What the tracker's answers have shown. The less a broadcast is likely to help, the more of the bucket it leaves to others. */
     enum Clue {
         TRACKER_SILENT(8_192),
         /** The head has made no report, or has moved on since. A copy is following the calls. */
         PLACE_UNKNOWN(4_096),
         /** Most likely the head itself is out of reach. */
-        PLACE_SILENT(1_024);
+        PLACE_SILENT(1_024),
+        /** The head has made no report, and a round would only save the hops of following its calls. */
+        NOT_YET_LATE(128);
 
         private final int packets;
 
@@ -49,11 +51,12 @@ final class SearchPolicy {
         return Math.clamp(4 * usualNanos, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS);
     }
 
-    /** Takes the tokens for sending that many interrupts to that many nodes, if there are enough. A full bucket is always enough. */
+    /** Takes the tokens for sending that many interrupts to that many nodes, if there are enough. For one that is late, a full bucket is. */
     boolean allowsRound(int nodes, int interrupts, Clue clue, long nowNanos) {
         long owedNanos = Math.max(0, fullAtNanos - nowNanos);
         long costNanos = nodes * (1L + interrupts / COPIES_PER_PACKET) * NANOS_PER_PACKET;
-        if (owedNanos > 0 && owedNanos + costNanos > clue.packets * NANOS_PER_PACKET) {
+        boolean fits = owedNanos + costNanos <= clue.packets * NANOS_PER_PACKET;
+        if (!fits && (owedNanos > 0 || clue == Clue.NOT_YET_LATE)) {
             return false;
         }
         fullAtNanos = nowNanos + owedNanos + costNanos;

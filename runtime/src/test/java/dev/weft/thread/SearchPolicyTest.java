@@ -35,6 +35,7 @@ class SearchPolicyTest {
 
     @Test
     void broadcastsThatWillHardlyHelpLeaveRoomForTheOthers() {
+        assertThat(roundsAllowed(Clue.NOT_YET_LATE)).isZero();
         assertThat(roundsAllowed(Clue.PLACE_SILENT)).isEqualTo(2);
         assertThat(roundsAllowed(Clue.PLACE_UNKNOWN)).isEqualTo(8);
         assertThat(roundsAllowed(Clue.TRACKER_SILENT)).isEqualTo(10);

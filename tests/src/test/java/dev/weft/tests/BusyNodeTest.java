@@ -1,8 +1,10 @@
 package dev.weft.tests;
 
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.INTERRUPT_LIMIT;
 import static dev.weft.tests.harness.Promises.joinAll;
+import static dev.weft.tests.harness.Promises.since;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -16,6 +18,7 @@ import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,47 @@ class BusyNodeTest {
                         .hasMessageStartingWith("The static initialiser of " + CallsWhileLoading.class.getName())
                         .hasMessageEndingWith("first needed."));
         assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    @Test
+    void aCancelIsInTimeBesideLargeArguments() throws Exception {
+        Box box = Box.fresh();
+        Box arrivals = Box.fresh();
+        List<LogicalThread<Boolean>> sleepers = startMany(
+                40,
+                () -> box.call(() -> {
+                    arrivals.add(1);
+                    try {
+                        Thread.sleep(EVENTUALLY);
+                        return false;
+                    } catch (InterruptedException e) {
+                        return true;
+                    }
+                }));
+        arrivals.awaitCount(sleepers.size());
+        byte[] large = new byte[16 << 20];
+        AtomicBoolean over = new AtomicBoolean();
+        List<LogicalThread<Integer>> senders = startMany(8, () -> {
+            int calls = 0;
+            while (!over.get()) {
+                calls += box.call(() -> large.length) / large.length;
+            }
+            return calls;
+        });
+        try {
+            for (LogicalThread<Boolean> sleeper : sleepers) {
+                Thread.sleep(50);
+                long sentAt = System.nanoTime();
+                sleeper.interrupt();
+                boolean interrupted = sleeper.join();
+                Duration took = since(sentAt);
+                assertThat(interrupted).isTrue();
+                assertThat(took).isLessThan(INTERRUPT_LIMIT);
+            }
+        } finally {
+            over.set(true);
+        }
+        assertThat(joinAll(senders)).allMatch(calls -> calls > 0);
     }
 
     @Test

@@ -62,13 +62,15 @@ stacks of all reported probes then showed 42, all on busy nodes, and all parked 
 the cold node had not yet run them. The mark that said "waits for the cluster" had lapsed, so they passed for threads that wait for another's
 constructor. Now a thread that awaits its turn shows load, and no progress.
 
-Two more changes came with it.
+Three more changes came with it.
 
 - **Load gains a call no time.** It used to stop the origin's clock, so a call still had its 4 s when the load, or the cluster, was gone. Now it
   only spares an overdue call while it lasts. That also leaves one clock where there were two.
 - **Load excuses only while the controllers can evict.** A controller that has called a member silent for 0.5 s without an eviction says so in its
   grants, which costs no message. Without that rule `busy_without_evictions` fails. We weighed an excuse for each thread, by a probe down its chain
   after 2 s, but on an overloaded cluster that is 120,000 more messages a second.
+- **Heads are reported sooner after a lengthy failover.** With eleven JVMs on two cores a barrier took 3 s. Two threads then got through and parked,
+  but failed before the next heartbeat could name them.
 
 **What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether
 packets are lost or a core is full, and only the members' own ticks can tell. We chose to spare threads: while any member with an origin's

@@ -32,8 +32,11 @@ final class Heartbeats {
     private final Cells cells;
     private final Pulse pulse;
     private final Deadlines deadlines;
-    private final Outages outages = new Outages();
+    private final Outages outages;
     private final Slices<Strand> scan;
+
+    /** After a lengthy outage, a head that has got through to the application cannot wait for the next scan. */
+    private final Slices<Strand> newcomers;
 
     /** For each origin that is due a message, what {@link Heartbeat#heads} will hold. */
     private final Long2ObjectLinkedOpenHashMap<LongArrayList> due = new Long2ObjectLinkedOpenHashMap<>();
@@ -42,6 +45,7 @@ final class Heartbeats {
     private final Long2LongOpenHashMap transfers = new Long2LongOpenHashMap();
 
     private long nextScanNanos;
+    private int ticks;
 
     Heartbeats(Site site, Strands strands, Cells cells, Pulse pulse, Deadlines deadlines) {
         this.site = site;
@@ -49,6 +53,8 @@ final class Heartbeats {
         this.cells = cells;
         this.pulse = pulse;
         this.deadlines = deadlines;
+        outages = new Outages(site.loop.nanoTime());
+        newcomers = new Slices<>(site.loop, this::examineIfUnreported, this::flush);
         scan = new Slices<>(site.loop, this::examine, this::flush);
         nextScanNanos = site.loop.nanoTime();
         viewChanged();
@@ -132,6 +138,8 @@ final class Heartbeats {
             transfers.values().removeIf((long to) -> site.links.backlog(to, Links.Lane.THREADS) <= LONG_TRANSFER_BYTES);
             transfers.keySet().forEach(this::headsOf);
             scan.run(strands.values());
+        } else if (outages.isJustOver(now) && ++ticks % 2 == 0 && !newcomers.isUnderWay()) {
+            newcomers.run(strands.values());
         } else {
             flush();
         }
@@ -159,6 +167,14 @@ final class Heartbeats {
         }
         if (strand.life != null) {
             deadlines.examine(strand);
+        }
+    }
+
+    private void examineIfUnreported(Strand strand) {
+        long now = site.loop.heldNanos();
+        if (strand.head && strand.death == null && strand.progress.isUnreported() && isGettingOn(strand, now)) {
+            strand.progress.reportedAt(now);
+            report(strand);
         }
     }
 

@@ -96,6 +96,11 @@ final class Progress {
         return activity != Activity.RUNTIME;
     }
 
+    /** Whether it is in the application, and the origin has not been told since it got there. */
+    boolean isUnreported() {
+        return activity == Activity.APPLICATION;
+    }
+
     /** Whether the present stretch has gone on for long enough to be more than a moment between two others. */
     boolean hasLasted(long now, long thawedNanos) {
         long running = Math.min(now - sinceNanos, now - thawedNanos);

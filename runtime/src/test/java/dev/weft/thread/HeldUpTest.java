@@ -193,7 +193,28 @@ class HeldUpTest {
     }
 
     @Test
-    void soIsOneThatWaitsForAnothersBusyConstructor() throws Exception {
+    void justAfterALengthyOutageAHeadIsReportedAheadOfTheNextScan() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> result.join();
+            node.recovering = true;
+            node.openBarrier();
+            node.hearCall(VISITOR, 0);
+            node.awaitTicks(16);
+            node.skipSent();
+            awaitReport(node); // the next scan is a whole period away
+
+            node.recovering = false;
+            node.openBarrier();
+            ThreadId newcomer = new ThreadId(PEER, 2);
+            node.hearCall(newcomer, 0);
+            assertThat(((Heartbeat) node.next(Heartbeat.class)).heads()).containsExactly(newcomer.number(), 0);
+            result.complete((byte) 0);
+        }
+    }
+
+    @Test
+    void aHeadThatWaitsForAnothersBusyConstructorIsReportedToo() throws Exception {
         try (LoneNode node = new LoneNode()) {
             CompletableFuture<Boolean> begun = new CompletableFuture<>();
             AtomicBoolean over = new AtomicBoolean();

@@ -56,6 +56,7 @@ final class LoneNode implements AutoCloseable {
     volatile boolean restoreFails;
     volatile boolean leased = true;
     volatile boolean lacksQuorum;
+    volatile boolean recovering;
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -81,7 +82,7 @@ final class LoneNode implements AutoCloseable {
         View.Member someNode = fake(View.Member.class, (name, _) -> name.equals("isNode") ? (Object) true : PEER);
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
-            case "isRecovering" -> false;
+            case "isRecovering" -> recovering;
             case "lacksQuorum" -> lacksQuorum;
             default -> 1;
         });
@@ -281,6 +282,10 @@ final class LoneNode implements AutoCloseable {
             loop.schedule(ticks * Limits.TICK_NANOS, () -> over.complete(true));
         }
         over.join();
+    }
+
+    void skipSent() {
+        toPeer.clear();
     }
 
     boolean hasSent(Class<?> type) {

@@ -35,7 +35,7 @@ import dev.weft.local.UserError;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.HeapKeeper;
 import dev.weft.member.JvmPriorities;
-import dev.weft.membership.AdminException;
+import dev.weft.membership.client.AdminException;
 import dev.weft.model.Address;
 import java.util.List;
 import picocli.CommandLine;

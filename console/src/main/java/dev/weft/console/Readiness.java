@@ -1,7 +1,7 @@
 package dev.weft.console;
 
-import dev.weft.membership.AdminException;
-import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.client.AdminException;
+import dev.weft.membership.protocol.ClusterStatus;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

@@ -6,7 +6,7 @@ import com.sun.net.httpserver.HttpHandler;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.config.HttpTokens;
-import dev.weft.membership.AdminException;
+import dev.weft.membership.client.AdminException;
 import dev.weft.survey.NoSuchThreadException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,9 +1,9 @@
 package dev.weft.survey;
 
 import dev.weft.inspect.Query;
-import dev.weft.membership.ClusterStatus;
-import dev.weft.membership.ClusterStatus.MemberInfo;
-import dev.weft.membership.Departure;
+import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
+import dev.weft.membership.protocol.Departure;
 import dev.weft.wire.In;
 import java.time.Duration;
 import java.util.ArrayList;

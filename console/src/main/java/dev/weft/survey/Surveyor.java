@@ -3,9 +3,9 @@ package dev.weft.survey;
 import dev.weft.config.ClusterConfig;
 import dev.weft.inspect.Query;
 import dev.weft.loop.CarrierLoop;
-import dev.weft.membership.Admin;
-import dev.weft.membership.ClusterStatus;
-import dev.weft.membership.ClusterStatus.MemberInfo;
+import dev.weft.membership.client.Admin;
+import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
 import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
@@ -70,7 +70,7 @@ public final class Surveyor implements AutoCloseable {
         }
     }
 
-    /** Throws {@link dev.weft.membership.AdminException} if no controller answers. */
+    /** Throws {@link dev.weft.membership.client.AdminException} if no controller answers. */
     public Survey begin() {
         ClusterStatus status = admin.status(CONTROLLERS_LIMIT);
         Set<Long> members =

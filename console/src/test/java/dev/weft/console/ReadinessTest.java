@@ -2,7 +2,7 @@ package dev.weft.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.membership.AdminException;
+import dev.weft.membership.client.AdminException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;

@@ -5,7 +5,7 @@ import dev.weft.config.PrivateFiles;
 import dev.weft.controller.lease.ControllerCore;
 import dev.weft.controller.ratis.RatisConsensus;
 import dev.weft.loop.CarrierLoop;
-import dev.weft.membership.LinuxProcesses;
+import dev.weft.membership.process.LinuxProcesses;
 import dev.weft.net.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package dev.weft.local;
 
 import dev.weft.config.ClusterConfig;
-import dev.weft.membership.Admin;
-import dev.weft.membership.AdminException;
-import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.client.Admin;
+import dev.weft.membership.client.AdminException;
+import dev.weft.membership.protocol.ClusterStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.weft.inspect;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -23,11 +23,11 @@ public record Births(int count, List<Birth> oldest) implements Writable {
     }
 
     public static Births read(In in) {
-        return new Births(in.count(), Codec.list(in, Birth::read));
+        return new Births(in.count(), Encodings.list(in, Birth::read));
     }
 
     @Override
     public void write(Out out) {
-        Codec.list(out.varint(count), oldest);
+        Encodings.list(out.varint(count), oldest);
     }
 }

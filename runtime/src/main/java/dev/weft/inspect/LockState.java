@@ -1,6 +1,6 @@
 package dev.weft.inspect;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -35,16 +35,16 @@ public record LockState(
                 in.bool(),
                 in.count(),
                 in.varint(),
-                Codec.list(in, ThreadId::read),
+                Encodings.list(in, ThreadId::read),
                 in.count(),
-                Codec.list(in, ThreadId::read));
+                Encodings.list(in, ThreadId::read));
     }
 
     @Override
     public void write(Out out) {
         writeHolder(out.string(object), holder);
-        Codec.list(out.bool(holderDead).varint(queued).varint(queuedMillis), queue);
-        Codec.list(out.varint(waiting), waiters);
+        Encodings.list(out.bool(holderDead).varint(queued).varint(queuedMillis), queue);
+        Encodings.list(out.varint(waiting), waiters);
     }
 
     static @Nullable ThreadId readHolder(In in) {

@@ -1,6 +1,6 @@
 package dev.weft.inspect;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -43,12 +43,12 @@ public record Presence(
      */
     public record Visit(String object, List<String> lines, long callee, int progress) implements Writable {
         static Visit read(In in) {
-            return new Visit(in.string(), Codec.list(in, In::string), in.varint(), in.count());
+            return new Visit(in.string(), Encodings.list(in, In::string), in.varint(), in.count());
         }
 
         @Override
         public void write(Out out) {
-            Codec.list(out.string(object), lines, (line, to) -> to.string(line));
+            Encodings.list(out.string(object), lines, (line, to) -> to.string(line));
             out.varint(callee).varint(progress);
         }
     }
@@ -61,9 +61,9 @@ public record Presence(
                 in.string(),
                 in.string(),
                 in.bool() ? new Awaited(LockState.readHolder(in), in.varint()) : null,
-                Codec.list(in, In::string),
-                Codec.numbers(in),
-                Codec.list(in, Visit::read));
+                Encodings.list(in, In::string),
+                Encodings.numbers(in),
+                Encodings.list(in, Visit::read));
     }
 
     @Override
@@ -79,8 +79,8 @@ public record Presence(
             LockState.writeHolder(out, awaited.holder());
             out.varint(awaited.millis());
         }
-        Codec.list(out, holds, (hold, to) -> to.string(hold));
-        Codec.numbers(out, others);
-        Codec.list(out, visits);
+        Encodings.list(out, holds, (hold, to) -> to.string(hold));
+        Encodings.numbers(out, others);
+        Encodings.list(out, visits);
     }
 }

@@ -1,6 +1,6 @@
 package dev.weft.inspect;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -25,7 +25,7 @@ public sealed interface Query extends Writable {
         return switch (tag) {
             case 0 -> new Origins(in.string(), in.varint(), in.count());
             case 1 -> new Matching(in.bool() ? ThreadState.read(in) : null, in.string());
-            case 2 -> new Describe(Codec.list(in, ThreadId::read), in.bool());
+            case 2 -> new Describe(Encodings.list(in, ThreadId::read), in.bool());
             case 3 -> new Locks(in.string(), in.count());
             case 4 -> new Queues();
             case 5 -> new Measure();
@@ -63,7 +63,7 @@ public sealed interface Query extends Writable {
     record Describe(List<ThreadId> threads, boolean withStack) implements Query {
         @Override
         public void write(Out out) {
-            Codec.list(out.u8(2), threads);
+            Encodings.list(out.u8(2), threads);
             out.bool(withStack);
         }
     }

@@ -1,6 +1,6 @@
 package dev.weft.inspect;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -61,12 +61,12 @@ public record RecentCalls(List<Method> methods, List<Call> slowest) implements W
     }
 
     public static RecentCalls read(In in) {
-        return new RecentCalls(Codec.list(in, Method::read), Codec.list(in, Call::read));
+        return new RecentCalls(Encodings.list(in, Method::read), Encodings.list(in, Call::read));
     }
 
     @Override
     public void write(Out out) {
-        Codec.list(out, methods);
-        Codec.list(out, slowest);
+        Encodings.list(out, methods);
+        Encodings.list(out, slowest);
     }
 }

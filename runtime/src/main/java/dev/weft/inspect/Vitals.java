@@ -1,6 +1,6 @@
 package dev.weft.inspect;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -31,11 +31,11 @@ public record Vitals(List<Long> values, Histogram calls, Histogram threads, Hist
 
     public static Vitals read(In in) {
         return new Vitals(
-                Codec.numbers(in),
+                Encodings.numbers(in),
                 Histogram.read(in),
                 Histogram.read(in),
                 Histogram.read(in),
-                Codec.list(in, Hot::read));
+                Encodings.list(in, Hot::read));
     }
 
     /** 0 if the member's release is too old to know it. */
@@ -45,10 +45,10 @@ public record Vitals(List<Long> values, Histogram calls, Histogram threads, Hist
 
     @Override
     public void write(Out out) {
-        Codec.numbers(out, values);
+        Encodings.numbers(out, values);
         calls.write(out);
         threads.write(out);
         lockWaits.write(out);
-        Codec.list(out, hottest);
+        Encodings.list(out, hottest);
     }
 }

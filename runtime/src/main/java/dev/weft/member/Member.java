@@ -2,10 +2,10 @@ package dev.weft.member;
 
 import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
-import dev.weft.membership.LinuxProcesses;
 import dev.weft.membership.Membership;
-import dev.weft.membership.MembershipClient;
-import dev.weft.membership.Profile;
+import dev.weft.membership.client.MembershipClient;
+import dev.weft.membership.process.LinuxProcesses;
+import dev.weft.membership.protocol.Profile;
 import dev.weft.model.Address;
 import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;

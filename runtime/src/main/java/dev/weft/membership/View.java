@@ -83,7 +83,7 @@ public interface View {
             return new Stuck(new ThreadId(borrower, 0), shards);
         }
 
-        boolean isLoans() {
+        public boolean isLoans() {
             return thread.number() == 0;
         }
     }

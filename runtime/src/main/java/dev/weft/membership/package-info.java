@@ -1,5 +1,6 @@
 /**
- * A member's side of leases, eviction and fencing, the view that it works from, and the messages that members and
- * tools exchange with the controllers. {@code docs/internals/membership.md} has the protocol as a whole.
+ * What the rest of the runtime knows of the cluster: the {@link dev.weft.membership.View} that the controllers have
+ * agreed, and this process's {@link dev.weft.membership.Membership} of it. The subpackages implement both.
+ * {@code docs/internals/membership.md} has the protocol as a whole.
  */
 package dev.weft.membership;

@@ -1,7 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.NodeMemory;
+import dev.weft.membership.client.NodeMemory;
 import dev.weft.placement.History;
 import dev.weft.placement.Node;
 import dev.weft.store.Store;

@@ -7,7 +7,7 @@ import dev.weft.check.run.Clients;
 import dev.weft.check.run.Workload;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
-import dev.weft.membership.Admin;
+import dev.weft.membership.client.Admin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

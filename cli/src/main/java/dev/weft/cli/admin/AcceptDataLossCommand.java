@@ -2,8 +2,8 @@ package dev.weft.cli.admin;
 
 import dev.weft.cli.common.DirOption;
 import dev.weft.local.UserError;
-import dev.weft.membership.Admin;
-import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.client.Admin;
+import dev.weft.membership.protocol.ClusterStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

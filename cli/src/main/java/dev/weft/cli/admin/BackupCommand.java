@@ -5,7 +5,7 @@ import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
-import dev.weft.membership.Admin;
+import dev.weft.membership.client.Admin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -2,7 +2,7 @@ package dev.weft.cli.admin;
 
 import dev.weft.cli.common.DirOption;
 import dev.weft.config.ClusterConfig;
-import dev.weft.membership.Admin;
+import dev.weft.membership.client.Admin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

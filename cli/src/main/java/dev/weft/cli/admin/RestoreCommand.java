@@ -6,7 +6,7 @@ import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
-import dev.weft.membership.Admin;
+import dev.weft.membership.client.Admin;
 import dev.weft.thread.SavedStates;
 import dev.weft.timers.WakeUpKey;
 import java.io.IOException;

@@ -7,13 +7,13 @@ import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.Registration;
-import dev.weft.membership.ClusterStatus;
-import dev.weft.membership.ClusterStatus.ControllerInfo;
-import dev.weft.membership.ClusterStatus.MemberInfo;
-import dev.weft.membership.ClusterView;
-import dev.weft.membership.Codec;
-import dev.weft.membership.FromController;
-import dev.weft.membership.ToController;
+import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterStatus.ControllerInfo;
+import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Entry;
@@ -69,7 +69,7 @@ final class AdminDesk {
             case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
         };
         if (command == null) {
-            session.send(new FromController.Answer(Codec.bytes(state.view())));
+            session.send(new FromController.Answer(Encodings.bytes(state.view())));
         } else {
             long id = random.nextLong();
             waiting.put(id, session);

@@ -4,7 +4,7 @@ import dev.weft.controller.quorum.PeerMessage.Complained;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
-import dev.weft.membership.Profile;
+import dev.weft.membership.protocol.Profile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

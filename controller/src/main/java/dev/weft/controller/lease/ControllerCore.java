@@ -12,14 +12,14 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
-import dev.weft.membership.ClusterStatus;
-import dev.weft.membership.Codec;
-import dev.weft.membership.Departure;
-import dev.weft.membership.FromController;
-import dev.weft.membership.ProcessId;
-import dev.weft.membership.Processes;
-import dev.weft.membership.ToController;
-import dev.weft.membership.ViewDelta;
+import dev.weft.membership.process.ProcessId;
+import dev.weft.membership.process.Processes;
+import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.Departure;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.ToController;
+import dev.weft.membership.protocol.ViewDelta;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
@@ -189,7 +189,7 @@ public final class ControllerCore {
     private void fromMember(Session session, ToController message) {
         ClusterState state = seating.state();
         if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.STATUS) {
-            session.send(new FromController.Answer(Codec.bytes(status())));
+            session.send(new FromController.Answer(Encodings.bytes(status())));
             return;
         }
         if (state == null) {
@@ -301,7 +301,7 @@ public final class ControllerCore {
         @Override
         public void received(In frame) {
             try {
-                int tag = Codec.tag(frame);
+                int tag = Encodings.tag(frame);
                 if (tag >= PeerMessage.FIRST_TAG) {
                     fromPeer(PeerMessage.read(tag, frame), arrival);
                 } else {

@@ -3,10 +3,10 @@ package dev.weft.controller.lease;
 import dev.weft.controller.quorum.Seating;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
-import dev.weft.membership.Codec;
-import dev.weft.membership.FromController;
-import dev.weft.membership.ToController;
-import dev.weft.membership.ViewDelta;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.ToController;
+import dev.weft.membership.protocol.ViewDelta;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +101,7 @@ final class Grants {
 
     private void remember(ViewDelta delta) {
         whole = null;
-        byte[] bytes = Codec.bytes(delta);
+        byte[] bytes = Encodings.bytes(delta);
         history.put(delta.from(), bytes);
         historyBytes += bytes.length;
         while (history.size() > HISTORY_DELTAS || (historyBytes > HISTORY_BYTES && history.size() > 1)) {
@@ -132,7 +132,7 @@ final class Grants {
                     new FromController.Changes(List.copyOf(history.tailMap(sent).values())));
         } else {
             if (whole == null) {
-                whole = Codec.bytes(state.view());
+                whole = Encodings.bytes(state.view());
             }
             session.send(new FromController.Whole(whole));
         }

@@ -7,8 +7,8 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.LogEntry;
 import dev.weft.loop.Loop;
-import dev.weft.membership.Codec;
 import dev.weft.membership.Timing;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.placement.Report;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -105,7 +105,7 @@ final class Leadership {
         int bytes = 0;
         for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {
             batch.add(next.next());
-            bytes += Codec.bytes(batch.getLast()).length;
+            bytes += Encodings.bytes(batch.getLast()).length;
         }
         for (long member : now.silent()) {
             if (state.member(member) != null) {
@@ -132,6 +132,6 @@ final class Leadership {
         nextProposalAt = loop.nanoTime() + GAP_NANOS_PER_MEMBER * members;
         nextPlacingAt = loop.nanoTime() + placingGap;
         loop.schedule(placingGap, this::wake);
-        consensus.propose(Codec.bytes(new LogEntry.Batch(batch)));
+        consensus.propose(Encodings.bytes(new LogEntry.Batch(batch)));
     }
 }

@@ -1,7 +1,7 @@
 package dev.weft.controller.lease;
 
 import dev.weft.controller.state.Registration;
-import dev.weft.membership.FromController;
+import dev.weft.membership.protocol.FromController;
 import dev.weft.net.Network;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.Seat;
 import dev.weft.controller.state.Command;
-import dev.weft.membership.Codec;
-import dev.weft.membership.ToController;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -18,8 +18,9 @@ public sealed interface PeerMessage extends Writable {
     static PeerMessage read(int tag, In in) {
         return switch (tag - FIRST_TAG) {
             case 0 ->
-                new Beat(in.count(), in.string(), in.varint(), Codec.numbers(in), Post.read(in), Testimony.read(in));
-            case 1 -> new Found(Group.read(in), Codec.list(in, Seat::read), in.bytes());
+                new Beat(
+                        in.count(), in.string(), in.varint(), Encodings.numbers(in), Post.read(in), Testimony.read(in));
+            case 1 -> new Found(Group.read(in), Encodings.list(in, Seat::read), in.bytes());
             case 2 -> new Submit(Command.read(in));
             case 3 -> new Reported(in.varint(), ToController.Report.read(in));
             case 4 -> new Complained(in.varint(), in.varint());
@@ -36,8 +37,8 @@ public sealed interface PeerMessage extends Writable {
             implements PeerMessage {
         @Override
         public void write(Out out) {
-            Codec.numbers(
-                    Codec.tag(out, FIRST_TAG).varint(index).string(machine).varint(pid), hears);
+            Encodings.numbers(
+                    Encodings.tag(out, FIRST_TAG).varint(index).string(machine).varint(pid), hears);
             post.write(out);
             testimony.write(out);
         }
@@ -66,7 +67,7 @@ public sealed interface PeerMessage extends Writable {
                     Position.read(in),
                     in.bool(),
                     in.bool(),
-                    Codec.list(in, Seat::read));
+                    Encodings.list(in, Seat::read));
         }
 
         @Override
@@ -74,7 +75,7 @@ public sealed interface PeerMessage extends Writable {
             seat.write(out.u8(stage.ordinal()));
             group.write(out);
             saved.write(out);
-            Codec.list(out.bool(caughtUp).bool(leads), knownSeats);
+            Encodings.list(out.bool(caughtUp).bool(leads), knownSeats);
         }
     }
 
@@ -89,14 +90,14 @@ public sealed interface PeerMessage extends Writable {
         public static final Testimony NONE = new Testimony(0, List.of(), List.of(), List.of());
 
         static Testimony read(In in) {
-            return new Testimony(in.varint(), Codec.numbers(in), Codec.numbers(in), Codec.numbers(in));
+            return new Testimony(in.varint(), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in));
         }
 
         @Override
         public void write(Out out) {
-            Codec.numbers(out.varint(epoch), quiet);
-            Codec.numbers(out, silent);
-            Codec.numbers(out, leased);
+            Encodings.numbers(out.varint(epoch), quiet);
+            Encodings.numbers(out, silent);
+            Encodings.numbers(out, leased);
         }
     }
 
@@ -104,8 +105,8 @@ public sealed interface PeerMessage extends Writable {
     record Found(Group group, List<Seat> seats, byte[] state) implements PeerMessage {
         @Override
         public void write(Out out) {
-            group.write(Codec.tag(out, FIRST_TAG + 1));
-            Codec.list(out, seats);
+            group.write(Encodings.tag(out, FIRST_TAG + 1));
+            Encodings.list(out, seats);
             out.bytes(state);
         }
     }
@@ -116,21 +117,21 @@ public sealed interface PeerMessage extends Writable {
     record Submit(Command command) implements Request {
         @Override
         public void write(Out out) {
-            command.write(Codec.tag(out, FIRST_TAG + 2));
+            command.write(Encodings.tag(out, FIRST_TAG + 2));
         }
     }
 
     record Reported(long incarnation, ToController.Report report) implements Request {
         @Override
         public void write(Out out) {
-            report.writeFields(Codec.tag(out, FIRST_TAG + 3).varint(incarnation));
+            report.writeFields(Encodings.tag(out, FIRST_TAG + 3).varint(incarnation));
         }
     }
 
     record Complained(long by, long of) implements Request {
         @Override
         public void write(Out out) {
-            Codec.tag(out, FIRST_TAG + 4).varint(by).varint(of);
+            Encodings.tag(out, FIRST_TAG + 4).varint(by).varint(of);
         }
     }
 }

@@ -10,7 +10,7 @@ import dev.weft.controller.quorum.PeerMessage.Post;
 import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.LogEntry;
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -201,7 +201,8 @@ public final class Seating {
         }
         ClusterState first = replay(saved);
         first.beginEra();
-        Found found = new Found(new Group(saved.position().era() + 1, random.nextLong()), seats, Codec.bytes(first));
+        Found found =
+                new Found(new Group(saved.position().era() + 1, random.nextLong()), seats, Encodings.bytes(first));
         log.info(
                 "Starting era {} of the controllers at epoch {}",
                 found.group().era(),
@@ -270,7 +271,7 @@ public final class Seating {
 
     private void proposeStart() {
         if (standing.leads() && founding != null) {
-            consensus.propose(Codec.bytes(new LogEntry.Start(founding.state())));
+            consensus.propose(Encodings.bytes(new LogEntry.Start(founding.state())));
         }
     }
 
@@ -347,7 +348,7 @@ public final class Seating {
 
         @Override
         public byte[] snapshot() {
-            return state == null ? new byte[0] : Codec.bytes(state);
+            return state == null ? new byte[0] : Encodings.bytes(state);
         }
 
         @Override

@@ -1,7 +1,7 @@
 package dev.weft.controller.state;
 
-import dev.weft.membership.Ticket;
-import dev.weft.membership.ViewDelta;
+import dev.weft.membership.protocol.Ticket;
+import dev.weft.membership.protocol.ViewDelta;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.weft.controller.state;
 
-import dev.weft.membership.ClusterView;
-import dev.weft.membership.Codec;
-import dev.weft.membership.Peer;
-import dev.weft.membership.ToController;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.Peer;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.placement.Placer;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -54,12 +54,12 @@ public final class ClusterState implements Writable {
         In in = new In(bytes);
         LogEntry.checkFormat(in);
         ClusterState state = new ClusterState(ClusterView.read(in), Placer.read(in));
-        Codec.list(in, Registration::read).forEach(state::add);
+        Encodings.list(in, Registration::read).forEach(state::add);
         for (int left = in.count(); left > 0; left--) {
             state.leaseWaits.put(in.varint(), in.varint());
         }
         for (int left = in.count(); left > 0; left--) {
-            state.accusers.put(in.string(), Codec.numbers(in));
+            state.accusers.put(in.string(), Encodings.numbers(in));
         }
         return state;
     }
@@ -68,12 +68,13 @@ public final class ClusterState implements Writable {
     public void write(Out out) {
         view.write(out.u8(LogEntry.FORMAT));
         placer.write(out);
-        Codec.list(out, members.values());
-        Codec.list(
+        Encodings.list(out, members.values());
+        Encodings.list(
                 out,
                 leaseWaits.entrySet(),
                 (wait, to) -> to.varint(wait.getKey()).varint(wait.getValue()));
-        Codec.list(out, accusers.entrySet(), (ban, to) -> Codec.numbers(to.string(ban.getKey()), ban.getValue()));
+        Encodings.list(
+                out, accusers.entrySet(), (ban, to) -> Encodings.numbers(to.string(ban.getKey()), ban.getValue()));
     }
 
     public Applied apply(List<Command> commands) {

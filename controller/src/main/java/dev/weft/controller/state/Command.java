@@ -1,7 +1,7 @@
 package dev.weft.controller.state;
 
-import dev.weft.membership.Codec;
-import dev.weft.membership.ToController;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -14,7 +14,7 @@ public sealed interface Command extends Writable {
         int tag = in.u8();
         return switch (tag) {
             case 1 -> new Admit(ToController.Join.read(in));
-            case 2 -> new Evict(in.varint(), in.string(), in.bool(), Codec.numbers(in));
+            case 2 -> new Evict(in.varint(), in.string(), in.bool(), Encodings.numbers(in));
             case 3 -> new Depart(in.varint());
             case 4 -> new Condemn(ThreadId.read(in), in.string());
             case 5 -> new SetStuck(in.varint(), ToController.Report.read(in));
@@ -23,7 +23,7 @@ public sealed interface Command extends Writable {
                 long epoch = in.varint();
                 yield new StabilizeUpTo(epoch, epoch);
             }
-            case 7 -> new Place(in.varint(), in.varint(), Codec.list(in, In::bytes));
+            case 7 -> new Place(in.varint(), in.varint(), Encodings.list(in, In::bytes));
             case 8 -> new Drain(in.string(), in.bool());
             case 9 -> new AcceptDataLoss(in.varint());
             case 10 -> new Receipt(in.i64(), read(in));
@@ -58,7 +58,7 @@ public sealed interface Command extends Writable {
 
         @Override
         public void write(Out out) {
-            Codec.numbers(out.u8(2).varint(incarnation).string(reason).bool(stopped), accusers);
+            Encodings.numbers(out.u8(2).varint(incarnation).string(reason).bool(stopped), accusers);
         }
     }
 
@@ -96,7 +96,7 @@ public sealed interface Command extends Writable {
     record Place(long incarnation, long before, List<byte[]> reports) implements Command {
         @Override
         public void write(Out out) {
-            Codec.list(out.u8(7).varint(incarnation).varint(before), reports, (report, to) -> to.bytes(report));
+            Encodings.list(out.u8(7).varint(incarnation).varint(before), reports, (report, to) -> to.bytes(report));
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.weft.controller.state;
 
-import dev.weft.membership.Codec;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -14,7 +14,7 @@ public sealed interface LogEntry extends Writable {
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);
         checkFormat(in);
-        return in.bool() ? new Start(in.bytes()) : new Batch(Codec.list(in, Command::read));
+        return in.bool() ? new Start(in.bytes()) : new Batch(Encodings.list(in, Command::read));
     }
 
     static void checkFormat(In in) {
@@ -37,7 +37,7 @@ public sealed interface LogEntry extends Writable {
     record Batch(List<Command> commands) implements LogEntry {
         @Override
         public void write(Out out) {
-            Codec.list(out.u8(FORMAT).bool(false), commands);
+            Encodings.list(out.u8(FORMAT).bool(false), commands);
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.weft.controller.state;
 
-import dev.weft.membership.Profile;
-import dev.weft.membership.Ticket;
+import dev.weft.membership.protocol.Profile;
+import dev.weft.membership.protocol.Ticket;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;

@@ -1,15 +1,15 @@
 package dev.weft.controller.state;
 
-import dev.weft.membership.ClusterView;
-import dev.weft.membership.Codec;
-import dev.weft.membership.Departure;
-import dev.weft.membership.Peer;
-import dev.weft.membership.Profile;
-import dev.weft.membership.Ticket;
-import dev.weft.membership.ToController;
-import dev.weft.membership.ViewDelta;
-import dev.weft.membership.ViewDelta.Condemned;
-import dev.weft.membership.ViewDelta.StuckOn;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.Departure;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.Peer;
+import dev.weft.membership.protocol.Profile;
+import dev.weft.membership.protocol.Ticket;
+import dev.weft.membership.protocol.ToController;
+import dev.weft.membership.protocol.ViewDelta;
+import dev.weft.membership.protocol.ViewDelta.Condemned;
+import dev.weft.membership.protocol.ViewDelta.StuckOn;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Placer;
 import java.util.ArrayList;
@@ -211,7 +211,7 @@ final class Step {
                 new Departure(member.incarnation(), member.profile().title(), epoch, reason)));
         List<Condemned> dead = new ArrayList<>();
         condemned.forEach((thread, reason) -> dead.add(new Condemned(thread, reason, epoch)));
-        byte[] shards = Codec.bytes(out -> state.placer.layout().writeSince(before.epoch(), out));
+        byte[] shards = Encodings.bytes(out -> state.placer.layout().writeSince(before.epoch(), out));
         ViewDelta delta = new ViewDelta(
                 before.epoch(),
                 epoch,

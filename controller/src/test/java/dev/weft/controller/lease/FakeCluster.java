@@ -2,14 +2,14 @@ package dev.weft.controller.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.membership.ClusterStatus;
-import dev.weft.membership.ClusterView;
 import dev.weft.membership.Membership;
-import dev.weft.membership.MembershipClient;
-import dev.weft.membership.NodeMemory;
-import dev.weft.membership.Profile;
-import dev.weft.membership.ToController;
 import dev.weft.membership.View;
+import dev.weft.membership.client.MembershipClient;
+import dev.weft.membership.client.NodeMemory;
+import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.Profile;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.net.Network;

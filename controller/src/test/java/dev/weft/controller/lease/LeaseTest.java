@@ -3,10 +3,10 @@ package dev.weft.controller.lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
-import dev.weft.membership.Codec;
-import dev.weft.membership.Departure;
-import dev.weft.membership.ToController;
 import dev.weft.membership.View;
+import dev.weft.membership.protocol.Departure;
+import dev.weft.membership.protocol.Encodings;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Report;
@@ -396,7 +396,7 @@ class LeaseTest {
         for (Member member : cluster.members) {
             for (int shard = 0; shard < layout.count(); shard++) {
                 member.client.place(
-                        Codec.bytes(new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0)));
+                        Encodings.bytes(new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0)));
             }
         }
         world.await(3_000, () -> cluster.status().shardsServed() == layout.count());
@@ -412,7 +412,7 @@ class LeaseTest {
         long before = a.view().epoch();
         for (int shard = 0; shard < layout.count(); shard++) {
             Report report = new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0);
-            List.of(a, b, c).forEach(node -> node.client.place(Codec.bytes(report)));
+            List.of(a, b, c).forEach(node -> node.client.place(Encodings.bytes(report)));
             world.run(20);
         }
         world.await(1_000, () -> cluster.status().shardsServed() == layout.count());

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
 import dev.weft.controller.quorum.Consensus.Saved;
-import dev.weft.membership.Departure;
+import dev.weft.membership.protocol.Departure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.weft.controller.lease;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.ProcessId;
-import dev.weft.membership.Processes;
 import dev.weft.membership.Timing;
+import dev.weft.membership.process.ProcessId;
+import dev.weft.membership.process.Processes;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
 import dev.weft.wire.In;

@@ -1,6 +1,6 @@
 package dev.weft.sim.cluster;
 
-import dev.weft.membership.ClusterStatus;
+import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.model.Address;
 import dev.weft.sim.world.Drive;
 import dev.weft.sim.world.Host;

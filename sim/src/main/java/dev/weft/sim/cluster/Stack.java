@@ -1,9 +1,9 @@
 package dev.weft.sim.cluster;
 
 import dev.weft.member.Layers;
-import dev.weft.membership.MembershipClient;
-import dev.weft.membership.Processes;
-import dev.weft.membership.Profile;
+import dev.weft.membership.client.MembershipClient;
+import dev.weft.membership.process.Processes;
+import dev.weft.membership.protocol.Profile;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.store.Store;

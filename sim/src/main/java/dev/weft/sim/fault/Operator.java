@@ -1,7 +1,7 @@
 package dev.weft.sim.fault;
 
-import dev.weft.membership.FromController;
-import dev.weft.membership.ToController;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.net.Network;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.MemberHost;

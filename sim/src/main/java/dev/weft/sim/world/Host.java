@@ -1,6 +1,6 @@
 package dev.weft.sim.world;
 
-import dev.weft.membership.ProcessId;
+import dev.weft.membership.process.ProcessId;
 import dev.weft.model.Address;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

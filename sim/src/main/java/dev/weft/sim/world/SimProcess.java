@@ -2,7 +2,7 @@ package dev.weft.sim.world;
 
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
-import dev.weft.membership.ProcessId;
+import dev.weft.membership.process.ProcessId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 /** What a node's disk remembers, so that controllers whose own disks are old can go on above it. */
 public interface NodeMemory {

@@ -1,9 +1,13 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
-import dev.weft.membership.ToController.Ask;
-import dev.weft.membership.ToController.Ask.Verb;
+import dev.weft.membership.Timing;
+import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.ToController.Ask;
+import dev.weft.membership.protocol.ToController.Ask.Verb;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.net.NettyNetwork;

@@ -1,7 +1,8 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
-import dev.weft.membership.ViewDelta.Condemned;
-import dev.weft.membership.ViewDelta.StuckOn;
+import dev.weft.membership.View;
+import dev.weft.membership.protocol.ViewDelta.Condemned;
+import dev.weft.membership.protocol.ViewDelta.StuckOn;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
 import dev.weft.wire.In;
@@ -90,7 +91,7 @@ public final class ClusterView implements View, Writable {
 
     @Override
     public void write(Out out) {
-        byte[] layout = Codec.bytes(to -> shards.writeSince(0, to));
+        byte[] layout = Encodings.bytes(to -> shards.writeSince(0, to));
         new ViewDelta(
                         0,
                         epoch,

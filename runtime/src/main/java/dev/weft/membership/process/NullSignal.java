@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 

@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,21 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.FromController.Evicted;
-import dev.weft.membership.FromController.Probe;
-import dev.weft.membership.FromController.Refuse;
-import dev.weft.membership.FromController.Wait;
-import dev.weft.membership.FromController.Welcome;
+import dev.weft.membership.Membership;
+import dev.weft.membership.Timing;
+import dev.weft.membership.View;
+import dev.weft.membership.process.ProcessId;
+import dev.weft.membership.process.Processes;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.FromController.Evicted;
+import dev.weft.membership.protocol.FromController.Probe;
+import dev.weft.membership.protocol.FromController.Refuse;
+import dev.weft.membership.protocol.FromController.Wait;
+import dev.weft.membership.protocol.FromController.Welcome;
+import dev.weft.membership.protocol.Profile;
+import dev.weft.membership.protocol.Ticket;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
 import java.util.ArrayList;
@@ -48,7 +58,7 @@ public final class MembershipClient implements Membership {
     private final NodeMemory memory;
     private final Processes processes;
     private final long origin;
-    private final List<ControllerLine> lines = new ArrayList<>();
+    private final List<ControllerConnection> controllers = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
     private final Accusers accusers;
 
@@ -56,7 +66,7 @@ public final class MembershipClient implements Membership {
     private Ticket ticket;
 
     /** Set while the phase is ADMITTED or MEMBER. */
-    private @Nullable Incarnation held;
+    private @Nullable ControllerSession held;
 
     private int ticks;
     private long tickAt;
@@ -76,7 +86,7 @@ public final class MembershipClient implements Membership {
     public MembershipClient(
             Loop loop,
             Network network,
-            List<Address> controllers,
+            List<Address> addresses,
             Profile profile,
             NodeMemory memory,
             Processes processes,
@@ -88,10 +98,10 @@ public final class MembershipClient implements Membership {
         origin = loop.nanoTime();
         accusers = new Accusers(network);
         ticket = new Ticket(random.nextLong(), 0);
-        ticks = random.nextInt(controllers.size());
-        ControllerLine.Owner owner = new Dispatch();
-        for (Address address : controllers) {
-            lines.add(new ControllerLine(lines.size(), address, network, owner));
+        ticks = random.nextInt(addresses.size());
+        ControllerConnection.Owner owner = new Dispatch();
+        for (Address address : addresses) {
+            controllers.add(new ControllerConnection(controllers.size(), address, network, owner));
         }
     }
 
@@ -111,18 +121,18 @@ public final class MembershipClient implements Membership {
             loop.execute(done);
             return;
         }
-        boolean known = phase != Phase.JOINING && lines.stream().anyMatch(ControllerLine::isOpen);
+        boolean known = phase != Phase.JOINING && controllers.stream().anyMatch(ControllerConnection::isOpen);
         endIncarnation(Phase.LEAVING);
         whenLeft = done;
         if (known) {
-            lines.forEach(line -> line.send(new ToController.Leave(threadsAbroad)));
+            controllers.forEach(controller -> controller.send(new ToController.Leave(threadsAbroad)));
         }
         loop.schedule(known ? LEAVE_LIMIT : 0, this::stop);
     }
 
     /** Why this process is not a member yet, for the error of a caller that gives up. */
     public String waitingFor() {
-        return waitingFor.isEmpty() ? "no controller answers at " + lines : waitingFor;
+        return waitingFor.isEmpty() ? "no controller answers at " + controllers : waitingFor;
     }
 
     @Override
@@ -148,10 +158,10 @@ public final class MembershipClient implements Membership {
     @Override
     public boolean evictsInTime() {
         int overdue = 0;
-        for (ControllerLine line : lines) {
-            overdue += line.grant != null && line.grant.overdue() ? 1 : 0;
+        for (ControllerConnection controller : controllers) {
+            overdue += controller.grant != null && controller.grant.overdue() ? 1 : 0;
         }
-        return leased() && overdue <= lines.size() / 2;
+        return leased() && overdue <= controllers.size() / 2;
     }
 
     @Override
@@ -168,27 +178,27 @@ public final class MembershipClient implements Membership {
 
     @Override
     public void complain(long peer) {
-        ask(outbox -> outbox.saySparingly(new ToController.Complain(peer)));
+        ask(requests -> requests.saySparingly(new ToController.Complain(peer)));
     }
 
     @Override
     public void suspect(long peer) {
-        ask(outbox -> outbox.saySparingly(new ToController.Suspect(peer)));
+        ask(requests -> requests.saySparingly(new ToController.Suspect(peer)));
     }
 
     @Override
     public void report(long epoch, List<View.Stuck> stuck) {
-        ask(outbox -> outbox.report(epoch, stuck));
+        ask(requests -> requests.report(epoch, stuck));
     }
 
     @Override
     public void place(byte[] report) {
-        ask(outbox -> outbox.place(report));
+        ask(requests -> requests.place(report));
     }
 
-    private void ask(Consumer<Outbox> request) {
+    private void ask(Consumer<PendingRequests> request) {
         if (phase == Phase.MEMBER && held != null) {
-            request.accept(held.outbox);
+            request.accept(held.requests);
         }
     }
 
@@ -202,7 +212,7 @@ public final class MembershipClient implements Membership {
         }
         tickAt = now();
         retry = loop.schedule(Timing.RETRY, this::tick);
-        lines.forEach(ControllerLine::tick);
+        controllers.forEach(ControllerConnection::tick);
         if (held != null) {
             held.tick();
         }
@@ -224,16 +234,17 @@ public final class MembershipClient implements Membership {
     /** Asks the controllers in turn: any of them passes a join on to the leader. */
     private void join() {
         long floor = Math.max(view.epoch(), memory.highestEpoch());
-        lines.get(ticks++ % lines.size())
+        controllers
+                .get(ticks++ % controllers.size())
                 .request(new ToController.Join(ticket, profile, floor, memory.joinBytes(), accusers.reached()));
     }
 
     private void admitted(long number) {
         phase = Phase.ADMITTED;
-        held = new Incarnation(number, ticket.session(), loop, this::now, lines, new Changes());
-        waitingFor = "admitted, but a majority of the controllers have not granted a lease: " + lines;
+        held = new ControllerSession(number, ticket.session(), loop, this::now, controllers, new Changes());
+        waitingFor = "admitted, but a majority of the controllers have not granted a lease: " + controllers;
         accusers.reset();
-        lines.forEach(held::renew);
+        controllers.forEach(held::renew);
     }
 
     private void endIncarnation(Phase next) {
@@ -249,7 +260,7 @@ public final class MembershipClient implements Membership {
         boolean wasMember = phase == Phase.MEMBER;
         endIncarnation(Phase.JOINING);
         ticket = new Ticket(ticket.session(), ticket.attempt() + 1);
-        lines.forEach(ControllerLine::close);
+        controllers.forEach(ControllerConnection::close);
         log.warn("Joining again: {}", reason);
         if (wasMember) {
             listeners.forEach(listener -> listener.expelled(reason));
@@ -259,7 +270,7 @@ public final class MembershipClient implements Membership {
     private void stop() {
         phase = Phase.STOPPED;
         accusers.reset();
-        lines.forEach(ControllerLine::close);
+        controllers.forEach(ControllerConnection::close);
         Runnable done = whenLeft;
         whenLeft = () -> {};
         done.run();
@@ -281,7 +292,7 @@ public final class MembershipClient implements Membership {
         }
     }
 
-    private final class Changes implements Incarnation.Owner {
+    private final class Changes implements ControllerSession.Owner {
         @Override
         public void viewChanged(ClusterView next) {
             if (phase == Phase.MEMBER) {
@@ -320,27 +331,27 @@ public final class MembershipClient implements Membership {
         }
     }
 
-    private final class Dispatch implements ControllerLine.Owner {
+    private final class Dispatch implements ControllerConnection.Owner {
         @Override
-        public void received(ControllerLine line, FromController message) {
+        public void received(ControllerConnection controller, FromController message) {
             if (message instanceof Probe(ProcessId process)) {
                 if (processes.isGone(process)) {
-                    line.send(new ToController.Gone(process));
+                    controller.send(new ToController.Gone(process));
                 }
             } else if (phase == Phase.JOINING) {
                 whileJoining(message);
             } else if (phase == Phase.LEAVING && message instanceof Evicted) {
                 stop();
             } else if (held != null) {
-                held.received(line, message);
+                held.received(controller, message);
                 restIfAnswered();
             }
         }
 
         @Override
-        public void broke(ControllerLine line) {
+        public void broke(ControllerConnection controller) {
             if (held != null) {
-                held.hurry(line);
+                held.hurry(controller);
             }
         }
     }

@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.process;
 
 import java.io.IOException;
 import java.net.InetAddress;

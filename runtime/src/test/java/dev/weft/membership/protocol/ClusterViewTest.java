@@ -1,10 +1,11 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.membership.ViewDelta.Condemned;
-import dev.weft.membership.ViewDelta.StuckOn;
+import dev.weft.membership.View;
+import dev.weft.membership.protocol.ViewDelta.Condemned;
+import dev.weft.membership.protocol.ViewDelta.StuckOn;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterViewTest {
-    private static final byte[] NO_SHARDS = Codec.bytes(out -> Layout.EMPTY.writeSince(0, out));
+    private static final byte[] NO_SHARDS = Encodings.bytes(out -> Layout.EMPTY.writeSince(0, out));
     private static final ThreadId THREAD = new ThreadId(1, 7);
 
     private final ClusterView first = ClusterView.EMPTY.apply(new ViewDelta(
@@ -41,7 +42,7 @@ class ClusterViewTest {
 
     @Test
     void aDeltaEndsWhatItShouldAndLeavesTheOldViewAlone() {
-        ClusterView second = first.apply(ViewDelta.read(new In(Codec.bytes(next))));
+        ClusterView second = first.apply(ViewDelta.read(new In(Encodings.bytes(next))));
 
         assertThat(second.members()).containsExactly(peer(1), peer(5));
         assertThat(second.describeGone(2)).isEqualTo("node n2 was evicted because it died");
@@ -58,7 +59,7 @@ class ClusterViewTest {
 
         assertThat(evicted.stuck()).hasSize(1).isEqualTo(first.stuck());
         assertThat(later.stuck()).isEqualTo(first.stuck());
-        assertThat(ClusterView.read(new In(Codec.bytes(later))).stuck()).isEqualTo(first.stuck());
+        assertThat(ClusterView.read(new In(Encodings.bytes(later))).stuck()).isEqualTo(first.stuck());
         assertThat(withStableEpoch(later, later.fenceEpoch()).stuck()).isEmpty();
     }
 
@@ -84,11 +85,11 @@ class ClusterViewTest {
 
     @Test
     void aWholeViewGoesOnLikeTheOneItCameFrom() {
-        ClusterView copy = ClusterView.read(new In(Codec.bytes(first)));
+        ClusterView copy = ClusterView.read(new In(Encodings.bytes(first)));
 
         assertThat(copy.stuck()).isEqualTo(first.stuck());
         assertThat(copy.condemned()).isEqualTo(first.condemned());
-        assertThat(Codec.bytes(copy.apply(next))).isEqualTo(Codec.bytes(first.apply(next)));
+        assertThat(Encodings.bytes(copy.apply(next))).isEqualTo(Encodings.bytes(first.apply(next)));
     }
 
     @Test

@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.process.ProcessId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -8,15 +9,15 @@ import java.util.List;
 /** What a controller sends to members and tools. */
 public sealed interface FromController extends Writable {
     static FromController read(In in) {
-        int tag = Codec.tag(in);
+        int tag = Encodings.tag(in);
         return switch (tag) {
             case 1 -> new Welcome(in.varint());
-            case 2 -> new Wait(in.string(), Codec.list(in, Peer::read));
+            case 2 -> new Wait(in.string(), Encodings.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
             case 4 -> new Grant(in.varint(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
-            case 7 -> new Changes(Codec.list(in, In::bytes));
+            case 7 -> new Changes(Encodings.list(in, In::bytes));
             case 8 -> new Probe(ProcessId.read(in));
             case 9 -> new Answer(in.bytes());
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
@@ -26,7 +27,7 @@ public sealed interface FromController extends Writable {
     record Welcome(long incarnation) implements FromController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 1).varint(incarnation);
+            Encodings.tag(out, 1).varint(incarnation);
         }
     }
 
@@ -38,7 +39,7 @@ public sealed interface FromController extends Writable {
 
         @Override
         public void write(Out out) {
-            Codec.list(Codec.tag(out, 2).string(reason), accusers);
+            Encodings.list(Encodings.tag(out, 2).string(reason), accusers);
         }
     }
 
@@ -46,7 +47,7 @@ public sealed interface FromController extends Writable {
     record Refuse(String reason) implements FromController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 3).string(reason);
+            Encodings.tag(out, 3).string(reason);
         }
     }
 
@@ -61,7 +62,7 @@ public sealed interface FromController extends Writable {
             implements FromController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 4)
+            Encodings.tag(out, 4)
                     .varint(sentAt)
                     .varint(tick)
                     .varint(epoch)
@@ -75,7 +76,7 @@ public sealed interface FromController extends Writable {
     record Evicted(String reason) implements FromController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 5).string(reason);
+            Encodings.tag(out, 5).string(reason);
         }
     }
 
@@ -83,7 +84,7 @@ public sealed interface FromController extends Writable {
     record Whole(byte[] view) implements FromController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 6).bytes(view);
+            Encodings.tag(out, 6).bytes(view);
         }
     }
 
@@ -91,7 +92,7 @@ public sealed interface FromController extends Writable {
     record Changes(List<byte[]> deltas) implements FromController {
         @Override
         public void write(Out out) {
-            Codec.list(Codec.tag(out, 7), deltas, (delta, to) -> to.bytes(delta));
+            Encodings.list(Encodings.tag(out, 7), deltas, (delta, to) -> to.bytes(delta));
         }
     }
 
@@ -99,7 +100,7 @@ public sealed interface FromController extends Writable {
     record Probe(ProcessId process) implements FromController {
         @Override
         public void write(Out out) {
-            process.write(Codec.tag(out, 8));
+            process.write(Encodings.tag(out, 8));
         }
     }
 
@@ -107,7 +108,7 @@ public sealed interface FromController extends Writable {
     record Answer(byte[] body) implements FromController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 9).bytes(body);
+            Encodings.tag(out, 9).bytes(body);
         }
     }
 }

@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -13,11 +14,11 @@ public record Peer(long incarnation, String name, String machine, boolean isNode
     }
 
     public static Peer read(In in) {
-        return new Peer(in.varint(), in.string(), in.string(), in.bool(), Codec.address(in));
+        return new Peer(in.varint(), in.string(), in.string(), in.bool(), Encodings.address(in));
     }
 
     @Override
     public void write(Out out) {
-        Codec.address(out.varint(incarnation).string(name).string(machine).bool(isNode), address);
+        Encodings.address(out.varint(incarnation).string(name).string(machine).bool(isNode), address);
     }
 }

@@ -1,8 +1,12 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.ToController.Place;
-import dev.weft.membership.ToController.Report;
+import dev.weft.membership.Timing;
+import dev.weft.membership.View;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.ToController;
+import dev.weft.membership.protocol.ToController.Place;
+import dev.weft.membership.protocol.ToController.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +17,7 @@ import java.util.function.Consumer;
  * What one incarnation has asked of the controllers and not yet seen take effect. Each request is sent at once, and
  * again at ticks until the replicated state shows it, so none depends on one controller's memory.
  */
-final class Outbox {
+final class PendingRequests {
     private static final int REPORTS_PER_MESSAGE = 4_096;
     private static final long SAY_AGAIN_NANOS = 200 * Timing.MILLI;
 
@@ -36,7 +40,7 @@ final class Outbox {
     /** When {@link #saySparingly} last sent each message. */
     private final Map<ToController, Long> saidAt = new HashMap<>();
 
-    Outbox(Loop loop, Consumer<ToController> sender) {
+    PendingRequests(Loop loop, Consumer<ToController> sender) {
         this.loop = loop;
         this.sender = sender;
     }

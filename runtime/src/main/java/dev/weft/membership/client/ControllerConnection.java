@@ -1,6 +1,8 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
-import dev.weft.membership.FromController.Grant;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.FromController.Grant;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
@@ -9,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A member's connection to one controller, reopened when it breaks or falls silent. Silence is counted in ticks. */
-final class ControllerLine implements Network.Receiver {
-    private static final Logger log = LoggerFactory.getLogger(ControllerLine.class);
+final class ControllerConnection implements Network.Receiver {
+    private static final Logger log = LoggerFactory.getLogger(ControllerConnection.class);
 
     /** A new connection beats waiting out TCP's back-off after a partition. */
     private static final int LEAST_PATIENCE_TICKS = 5;
@@ -38,7 +40,7 @@ final class ControllerLine implements Network.Receiver {
     /** Why the last connection ended. */
     String trouble = "no answer";
 
-    ControllerLine(int index, Address address, Network network, Owner owner) {
+    ControllerConnection(int index, Address address, Network network, Owner owner) {
         this.index = index;
         this.address = address;
         this.network = network;
@@ -139,11 +141,11 @@ final class ControllerLine implements Network.Receiver {
         return address + " (" + trouble + ")";
     }
 
-    /** Hears all the lines of one member. */
+    /** Hears all the connections of one member. */
     interface Owner {
-        void received(ControllerLine line, FromController message);
+        void received(ControllerConnection controller, FromController message);
 
         /** A connection that had carried grants is gone. */
-        void broke(ControllerLine line);
+        void broke(ControllerConnection controller);
     }
 }

@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;

@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -32,22 +33,22 @@ public record ViewDelta(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                Codec.list(in, Peer::read),
-                Codec.numbers(in),
-                Codec.list(in, Departure::read),
-                Codec.list(in, Condemned::read),
-                Codec.list(in, StuckOn::read),
+                Encodings.list(in, Peer::read),
+                Encodings.numbers(in),
+                Encodings.list(in, Departure::read),
+                Encodings.list(in, Condemned::read),
+                Encodings.list(in, StuckOn::read),
                 in.bytes());
     }
 
     @Override
     public void write(Out out) {
         out.varint(from).varint(to).varint(fenceEpoch).varint(stableEpoch);
-        Codec.list(out, joined);
-        Codec.numbers(out, left);
-        Codec.list(out, evicted);
-        Codec.list(out, condemned);
-        Codec.list(out, stuck);
+        Encodings.list(out, joined);
+        Encodings.numbers(out, left);
+        Encodings.list(out, evicted);
+        Encodings.list(out, condemned);
+        Encodings.list(out, stuck);
         out.bytes(shards);
     }
 
@@ -67,12 +68,12 @@ public record ViewDelta(
     /** The threads that one member could not stop. */
     public record StuckOn(long member, List<View.Stuck> threads) implements Writable {
         static StuckOn read(In in) {
-            return new StuckOn(in.varint(), Codec.stuck(in));
+            return new StuckOn(in.varint(), Encodings.stuck(in));
         }
 
         @Override
         public void write(Out out) {
-            Codec.stuck(out.varint(member), threads);
+            Encodings.stuck(out.varint(member), threads);
         }
     }
 }

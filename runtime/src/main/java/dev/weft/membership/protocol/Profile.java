@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.process.ProcessId;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -14,13 +15,13 @@ import dev.weft.wire.Writable;
 public record Profile(String name, String machine, boolean isNode, Address address, String digest, ProcessId process)
         implements Writable {
     public static Profile read(In in) {
-        return new Profile(in.string(), in.string(), in.bool(), Codec.address(in), in.string(), ProcessId.read(in));
+        return new Profile(in.string(), in.string(), in.bool(), Encodings.address(in), in.string(), ProcessId.read(in));
     }
 
     @Override
     public void write(Out out) {
         out.string(name).string(machine).bool(isNode);
-        Codec.address(out, address);
+        Encodings.address(out, address);
         process.write(out.string(digest));
     }
 

@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
+import dev.weft.membership.protocol.Peer;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.util.LinkedHashMap;

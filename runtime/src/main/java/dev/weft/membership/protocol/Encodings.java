@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
@@ -13,11 +14,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Encodings that the membership protocol's messages and states share. */
-public final class Codec {
+public final class Encodings {
     /** Of the messages to, from and between controllers. */
     private static final int VERSION = 1;
 
-    private Codec() {}
+    private Encodings() {}
 
     /** Starts a frame. */
     public static Out tag(Out out, int tag) {

@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 /** An operator's request failed. The message names the cause and the fix. */
 public final class AdminException extends RuntimeException {

@@ -1,4 +1,4 @@
-package dev.weft.membership;
+package dev.weft.membership.process;
 
 /** A host's process table, real or simulated. */
 public interface Processes {

@@ -1,5 +1,8 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.Membership;
+import dev.weft.membership.View;
+import dev.weft.membership.process.ProcessId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -20,7 +23,7 @@ public sealed interface ToController extends Writable {
             case 5 -> new Complain(in.varint());
             case 6 -> new Suspect(in.varint());
             case 7 -> new Gone(ProcessId.read(in));
-            case 9 -> new Place(in.varint(), Codec.list(in, In::bytes));
+            case 9 -> new Place(in.varint(), Encodings.list(in, In::bytes));
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
@@ -36,18 +39,18 @@ public sealed interface ToController extends Writable {
     record Join(Ticket ticket, Profile profile, long floor, byte[] joinBytes, List<Long> reached)
             implements ToController {
         public static Join read(In in) {
-            return new Join(Ticket.read(in), Profile.read(in), in.varint(), in.bytes(), Codec.numbers(in));
+            return new Join(Ticket.read(in), Profile.read(in), in.varint(), in.bytes(), Encodings.numbers(in));
         }
 
         @Override
         public void write(Out out) {
-            writeFields(Codec.tag(out, 1));
+            writeFields(Encodings.tag(out, 1));
         }
 
         public void writeFields(Out out) {
             ticket.write(out);
             profile.write(out);
-            Codec.numbers(out.varint(floor).bytes(joinBytes), reached);
+            Encodings.numbers(out.varint(floor).bytes(joinBytes), reached);
         }
     }
 
@@ -61,7 +64,7 @@ public sealed interface ToController extends Writable {
     record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch) implements ToController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 2)
+            Encodings.tag(out, 2)
                     .varint(incarnation)
                     .i64(session)
                     .varint(sentAt)
@@ -74,37 +77,37 @@ public sealed interface ToController extends Writable {
     record Fetch(long have, long want) implements ToController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 3).varint(have).varint(want);
+            Encodings.tag(out, 3).varint(have).varint(want);
         }
     }
 
     /** See {@link Membership#report}. Of two reports, the one with the higher serial is the later. */
     record Report(long serial, long epoch, List<View.Stuck> stuck) implements ToController {
         public static Report read(In in) {
-            return new Report(in.varint(), in.varint(), Codec.stuck(in));
+            return new Report(in.varint(), in.varint(), Encodings.stuck(in));
         }
 
         @Override
         public void write(Out out) {
-            writeFields(Codec.tag(out, 4));
+            writeFields(Encodings.tag(out, 4));
         }
 
         public void writeFields(Out out) {
-            Codec.stuck(out.varint(serial).varint(epoch), stuck);
+            Encodings.stuck(out.varint(serial).varint(epoch), stuck);
         }
     }
 
     record Complain(long peer) implements ToController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 5).varint(peer);
+            Encodings.tag(out, 5).varint(peer);
         }
     }
 
     record Suspect(long peer) implements ToController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 6).varint(peer);
+            Encodings.tag(out, 6).varint(peer);
         }
     }
 
@@ -112,7 +115,7 @@ public sealed interface ToController extends Writable {
     record Gone(ProcessId process) implements ToController {
         @Override
         public void write(Out out) {
-            process.write(Codec.tag(out, 7));
+            process.write(Encodings.tag(out, 7));
         }
     }
 
@@ -120,7 +123,7 @@ public sealed interface ToController extends Writable {
     record Place(long before, List<byte[]> reports) implements ToController {
         @Override
         public void write(Out out) {
-            Codec.list(Codec.tag(out, 9).varint(before), reports, (report, to) -> to.bytes(report));
+            Encodings.list(Encodings.tag(out, 9).varint(before), reports, (report, to) -> to.bytes(report));
         }
     }
 
@@ -128,7 +131,7 @@ public sealed interface ToController extends Writable {
     record Leave(boolean threadsAbroad) implements ToController {
         @Override
         public void write(Out out) {
-            Codec.tag(out, 10).bool(threadsAbroad);
+            Encodings.tag(out, 10).bool(threadsAbroad);
         }
     }
 
@@ -155,7 +158,7 @@ public sealed interface ToController extends Writable {
 
         @Override
         public void write(Out out) {
-            Codec.tag(out, 11).u8(verb.ordinal()).string(subject).string(reason);
+            Encodings.tag(out, 11).u8(verb.ordinal()).string(subject).string(reason);
         }
     }
 }

@@ -1,5 +1,6 @@
-package dev.weft.membership;
+package dev.weft.membership.protocol;
 
+import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -34,29 +35,29 @@ public record ClusterStatus(
 
     public static ClusterStatus read(In in) {
         return new ClusterStatus(
-                Codec.list(in, In::string),
+                Encodings.list(in, In::string),
                 in.varint(),
                 in.varint(),
                 in.varint(),
                 in.i32(),
-                Codec.list(in, ControllerInfo::read),
-                Codec.list(in, MemberInfo::read),
+                Encodings.list(in, ControllerInfo::read),
+                Encodings.list(in, MemberInfo::read),
                 in.count(),
                 in.count(),
                 in.count(),
-                Codec.stuck(in),
-                Codec.list(in, Departure::read));
+                Encodings.stuck(in),
+                Encodings.list(in, Departure::read));
     }
 
     @Override
     public void write(Out out) {
-        Codec.list(out, whyNotReady, (why, to) -> to.string(why));
+        Encodings.list(out, whyNotReady, (why, to) -> to.string(why));
         out.varint(epoch).varint(fenceEpoch).varint(stableEpoch).i32(leader);
-        Codec.list(out, controllers);
-        Codec.list(out, members);
+        Encodings.list(out, controllers);
+        Encodings.list(out, members);
         out.varint(shards).varint(shardsServed).varint(shardsFullyCopied);
-        Codec.stuck(out, stuck);
-        Codec.list(out, evictions);
+        Encodings.stuck(out, stuck);
+        Encodings.list(out, evictions);
     }
 
     /** A controller. The machine is empty and the pid 0 if it has not been heard from. */
@@ -64,12 +65,13 @@ public record ClusterStatus(
             int index, Address address, String machine, long pid, boolean reachable, boolean caughtUp)
             implements Writable {
         static ControllerInfo read(In in) {
-            return new ControllerInfo(in.count(), Codec.address(in), in.string(), in.varint(), in.bool(), in.bool());
+            return new ControllerInfo(
+                    in.count(), Encodings.address(in), in.string(), in.varint(), in.bool(), in.bool());
         }
 
         @Override
         public void write(Out out) {
-            Codec.address(out.varint(index), address);
+            Encodings.address(out.varint(index), address);
             out.string(machine).varint(pid).bool(reachable).bool(caughtUp);
         }
     }

@@ -1,15 +1,20 @@
-package dev.weft.membership;
+package dev.weft.membership.client;
 
 import dev.weft.loop.Loop;
-import dev.weft.membership.FromController.Answer;
-import dev.weft.membership.FromController.Changes;
-import dev.weft.membership.FromController.Evicted;
-import dev.weft.membership.FromController.Grant;
-import dev.weft.membership.FromController.Probe;
-import dev.weft.membership.FromController.Refuse;
-import dev.weft.membership.FromController.Wait;
-import dev.weft.membership.FromController.Welcome;
-import dev.weft.membership.FromController.Whole;
+import dev.weft.membership.Timing;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.FromController.Answer;
+import dev.weft.membership.protocol.FromController.Changes;
+import dev.weft.membership.protocol.FromController.Evicted;
+import dev.weft.membership.protocol.FromController.Grant;
+import dev.weft.membership.protocol.FromController.Probe;
+import dev.weft.membership.protocol.FromController.Refuse;
+import dev.weft.membership.protocol.FromController.Wait;
+import dev.weft.membership.protocol.FromController.Welcome;
+import dev.weft.membership.protocol.FromController.Whole;
+import dev.weft.membership.protocol.ToController;
+import dev.weft.membership.protocol.ViewDelta;
 import dev.weft.wire.In;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,7 +25,7 @@ import java.util.function.LongSupplier;
  * One incarnation of a member, from its admission to its end: renews its lease and keeps its view up to date. Once it
  * has ended it sends nothing, and its owner hears nothing.
  */
-final class Incarnation {
+final class ControllerSession {
     /** Generous, because thousands of members may be fetching whole views at once. */
     private static final long FIRST_LEASE_LIMIT = 15_000 * Timing.MILLI;
 
@@ -40,12 +45,12 @@ final class Incarnation {
     }
 
     final long number;
-    final Outbox outbox;
+    final PendingRequests requests;
 
     private final long session;
     private final Loop loop;
     private final LongSupplier clock;
-    private final List<ControllerLine> lines;
+    private final List<ControllerConnection> controllers;
     private final Owner owner;
     private final Lease lease;
 
@@ -57,15 +62,21 @@ final class Incarnation {
     /** When it is given up unless its lease is renewed. */
     private long deadline;
 
-    Incarnation(long number, long session, Loop loop, LongSupplier clock, List<ControllerLine> lines, Owner owner) {
+    ControllerSession(
+            long number,
+            long session,
+            Loop loop,
+            LongSupplier clock,
+            List<ControllerConnection> controllers,
+            Owner owner) {
         this.number = number;
         this.session = session;
         this.loop = loop;
         this.clock = clock;
-        this.lines = lines;
+        this.controllers = controllers;
         this.owner = owner;
-        lease = new Lease(lines.size());
-        outbox = new Outbox(loop, this::sendToBest);
+        lease = new Lease(controllers.size());
+        requests = new PendingRequests(loop, this::sendToBest);
         deadline = clock.getAsLong() + FIRST_LEASE_LIMIT;
     }
 
@@ -75,9 +86,9 @@ final class Incarnation {
 
     void tick() {
         if (!endIfLate()) {
-            lines.forEach(this::renew);
+            controllers.forEach(this::renew);
             fetch();
-            outbox.tick(view, number);
+            requests.tick(view, number);
             long left = deadline - clock.getAsLong();
             if (left < Timing.RETRY) {
                 loop.schedule(Math.max(0, left), this::endIfLate);
@@ -89,20 +100,20 @@ final class Incarnation {
     boolean isAnswered(long since) {
         return leaseStart >= since
                 && wantedEpoch <= view.epoch()
-                && outbox.isSettled(view, number)
-                && lines.stream().noneMatch(ControllerLine::awaitsAnswer);
+                && requests.isSettled(view, number)
+                && controllers.stream().noneMatch(ControllerConnection::awaitsAnswer);
     }
 
-    void renew(ControllerLine line) {
-        long grantTick = line.grant == null ? 0 : line.grant.tick();
-        line.request(new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch()));
+    void renew(ControllerConnection controller) {
+        long grantTick = controller.grant == null ? 0 : controller.grant.tick();
+        controller.request(new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch()));
     }
 
     /** Renews ahead of the next tick, once at most. */
-    void hurry(ControllerLine line) {
-        if (!line.hurried) {
-            line.hurried = true;
-            renew(line);
+    void hurry(ControllerConnection controller) {
+        if (!controller.hurried) {
+            controller.hurried = true;
+            renew(controller);
         }
     }
 
@@ -116,23 +127,23 @@ final class Incarnation {
         }
     }
 
-    void received(ControllerLine line, FromController message) {
+    void received(ControllerConnection controller, FromController message) {
         if (endIfLate()) {
             return;
         }
         switch (message) {
-            case Grant grant -> granted(line, grant);
+            case Grant grant -> granted(controller, grant);
             case Changes changes -> changed(changes.deltas());
             case Whole whole -> adopt(ClusterView.read(new In(whole.view())));
             case Evicted evicted -> owner.evicted(evicted.reason());
-            case Wait _ -> line.grant = null;
+            case Wait _ -> controller.grant = null;
             case Welcome _, Refuse _, Probe _, Answer _ -> {}
         }
     }
 
     private void sendToBest(ToController message) {
         if (!ended) {
-            Collections.max(lines, Comparator.comparingLong(ControllerLine::rank))
+            Collections.max(controllers, Comparator.comparingLong(ControllerConnection::rank))
                     .send(message);
         }
     }
@@ -146,20 +157,20 @@ final class Incarnation {
     /** Messages, interrupts among them, wait for the view, so one slow controller must not hold it up. */
     private void fetchFromAll(long epoch) {
         if (!ended && view.epoch() < epoch) {
-            lines.forEach(line -> line.send(new ToController.Fetch(view.epoch(), epoch)));
+            controllers.forEach(controller -> controller.send(new ToController.Fetch(view.epoch(), epoch)));
         }
     }
 
-    private void granted(ControllerLine line, Grant grant) {
-        boolean newLeader = grant.leads() && (line.grant == null || !line.grant.leads());
-        line.grant = grant;
-        lease.add(line.index, grant.sentAt(), grant.epoch());
-        outbox.placed(grant.placed());
+    private void granted(ControllerConnection controller, Grant grant) {
+        boolean newLeader = grant.leads() && (controller.grant == null || !controller.grant.leads());
+        controller.grant = grant;
+        lease.add(controller.index, grant.sentAt(), grant.epoch());
+        requests.placed(grant.placed());
         if (!grant.counted()) {
-            hurry(line);
+            hurry(controller);
         }
         if (newLeader) {
-            outbox.repeat(view, number);
+            requests.repeat(view, number);
         }
         // A whole view is large, so it is asked for once: from the leader, or else at the next tick.
         if (view == ClusterView.EMPTY) {

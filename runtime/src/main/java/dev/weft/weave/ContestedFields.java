@@ -1,5 +1,7 @@
 package dev.weft.weave;
 
+import dev.weft.OnLoad;
+import dev.weft.OnTimer;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -54,8 +56,11 @@ public final class ContestedFields {
         for (ClassInfo info : hierarchy.wovenChain(shared)) {
             for (Code code : methodsOf(info.name()).values()) {
                 String name = code.method.methodName().stringValue();
-                if ((code.method.flags().flagsMask() & (ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC)) == 0
-                        && !name.equals(Names.CONSTRUCTOR)) {
+                if (ClassInfo.hasAnnotation(code.method, OnTimer.class)) {
+                    survey.visit(code, true, name);
+                } else if ((code.method.flags().flagsMask() & (ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC)) == 0
+                        && !name.equals(Names.CONSTRUCTOR)
+                        && !ClassInfo.hasAnnotation(code.method, OnLoad.class)) {
                     survey.visit(code, false, name);
                 }
             }

@@ -1,5 +1,7 @@
 package dev.weft.samples;
 
+import dev.weft.OnLoad;
+import dev.weft.OnTimer;
 import dev.weft.Shared;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +54,16 @@ public final class Contested {
             legs.add(new Order());
             inBlock++;
             help();
+        }
+
+        @OnTimer
+        void expire(String name) {
+            inHelper++;
+        }
+
+        @OnLoad
+        void loaded() {
+            inBlock++;
         }
 
         private void help() {

@@ -113,9 +113,10 @@ public final class MachineCommand implements Callable<Integer> {
     /** Nodes that have less than a core each would lose it to the optimising compiler for minutes after each start. */
     private List<String> nodeOptions() {
         String heap = Server.heapOption(nodes);
-        return nodes > Runtime.getRuntime().availableProcessors()
-                ? List.of(heap, "-XX:TieredStopAtLevel=1")
-                : List.of(heap);
+        int cores = Runtime.getRuntime().availableProcessors();
+        return nodes <= cores
+                ? List.of(heap)
+                : List.of(heap, nodes > 4 * cores ? "-XX:TieredStopAtLevel=1" : "-Dweft.crowded=true");
     }
 
     /**

@@ -15,7 +15,6 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.store.LogStore;
-import dev.weft.thread.Census;
 import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
@@ -75,7 +74,7 @@ public final class Member implements AutoCloseable {
             space.install();
             return space.application();
         });
-        layers.desk().consult(new Census(threads));
+        layers.desk().consult(threads.witness());
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

@@ -8,6 +8,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.Backend;
 import dev.weft.spi.TimerOwner;
 import dev.weft.thread.ClassInits;
+import dev.weft.thread.Outcome;
 import dev.weft.thread.Threads;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,7 @@ final class ClusterBackend implements Backend {
     private final ObjectSpace space;
     private final Threads threads;
     private final String nodeName;
-    private final Function<Threads.Outcome, byte[]> encoder = this::encode;
+    private final Function<Outcome, byte[]> encoder = this::encode;
 
     ClusterBackend(ObjectSpace space, Threads threads, String nodeName) {
         this.space = space;
@@ -63,7 +64,7 @@ final class ClusterBackend implements Backend {
     @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         ClassInits.requireNone();
-        Threads.Outcome outcome = threads.start(name, withContext(name, task), encoder);
+        Outcome outcome = threads.start(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
 
@@ -72,7 +73,7 @@ final class ClusterBackend implements Backend {
         return space.contexts == null ? task : space.contexts.inheritedBy(name, task);
     }
 
-    private byte[] encode(Threads.Outcome outcome) {
+    private byte[] encode(Outcome outcome) {
         Throwable thrown = outcome.thrown();
         try {
             return thrown != null
@@ -95,7 +96,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public <V> LogicalThread<V> startStandIn(String name, Callable<V> task) {
-        Threads.Outcome outcome = threads.startStandIn(name, withContext(name, task), encoder);
+        Outcome outcome = threads.startStandIn(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
 

@@ -693,7 +693,7 @@ public final class Hooks {
         }
         Parts.exposing();
         Frame frame = ObjectSpace.frame();
-        if (frame != null && !frame.exposed) {
+        if (frame != null && !frame.isExposed()) {
             Parts.watch(Bodies.identityIn(frame));
             tell(Threads::expose);
         }

@@ -60,7 +60,7 @@ final class TaskRun {
     }
 
     boolean isInAnyGroup() {
-        return !member.groups.isEmpty();
+        return !member.groups().isEmpty();
     }
 
     /** See {@link Errand#holder}. */
@@ -86,7 +86,7 @@ final class TaskRun {
         TaskRun run = inner;
         run.errand = next;
         run.task = work;
-        run.outerGroups = member.groups;
+        run.outerGroups = member.groups();
         member.join(next.groups);
         lowest.top = run;
         Frame around = ObjectSpace.frame();
@@ -117,7 +117,7 @@ final class TaskRun {
             }
         } finally {
             lowest.top = outer;
-            member.groups = outerGroups;
+            member.join(outerGroups);
             errand = Errand.FOR_NOBODY;
             task = null;
             forked = false;

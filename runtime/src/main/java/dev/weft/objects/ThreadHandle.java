@@ -4,7 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.ClassInits;
 import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.Outcome;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -17,9 +17,9 @@ final class ThreadHandle<V> implements LogicalThread<V> {
     private final ThreadId id;
 
     /** Only in the handle that {@code Weft.start} gave, which can be joined however long ago the thread ended. */
-    private final Threads.@Nullable Outcome started;
+    private final @Nullable Outcome started;
 
-    ThreadHandle(ObjectSpace space, ThreadId id, Threads.@Nullable Outcome started) {
+    ThreadHandle(ObjectSpace space, ThreadId id, @Nullable Outcome started) {
         this.space = space;
         this.id = id;
         this.started = started;
@@ -57,7 +57,7 @@ final class ThreadHandle<V> implements LogicalThread<V> {
     @SuppressWarnings({"unchecked", "NullAway"}) // a task may return null
     private V join(long nanos) throws InterruptedException, ExecutionException, TimeoutException {
         ClassInits.requireNone();
-        Threads.Outcome outcome = await(nanos);
+        Outcome outcome = await(nanos);
         byte[] reply = outcome.encoded();
         Throwable thrown = reply != null && Messages.isThrown(reply) ? space.messages.thrown(reply) : outcome.thrown();
         if (thrown != null) {
@@ -66,7 +66,7 @@ final class ThreadHandle<V> implements LogicalThread<V> {
         return (V) (reply == null ? outcome.value() : space.messages.value(reply));
     }
 
-    private Threads.Outcome await(long nanos) throws InterruptedException, TimeoutException {
+    private Outcome await(long nanos) throws InterruptedException, TimeoutException {
         Frame frame = space.threads.frame();
         long since = frame == null ? 0 : System.nanoTime();
         try {

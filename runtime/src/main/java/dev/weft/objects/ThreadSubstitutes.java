@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.thread.JavaThreads;
+import dev.weft.thread.ThreadStatus;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ public final class ThreadSubstitutes {
     private ThreadSubstitutes() {}
 
     public static Thread.State getState(Thread thread) {
-        JavaThreads.Status status = overrides(thread, "getState") ? null : JavaThreads.status(thread);
+        ThreadStatus status = overrides(thread, "getState") ? null : JavaThreads.status(thread);
         return status == null ? thread.getState() : status.state();
     }
 
@@ -17,7 +18,7 @@ public final class ThreadSubstitutes {
         if (thread.isInterrupted()) {
             return true;
         }
-        JavaThreads.Status status = JavaThreads.status(thread);
+        ThreadStatus status = JavaThreads.status(thread);
         return status != null && status.interrupted() && !overrides(thread, "isInterrupted");
     }
 

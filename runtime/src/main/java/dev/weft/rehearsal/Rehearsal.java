@@ -4,6 +4,7 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.objects.AppCode;
 import dev.weft.spi.Backend;
+import dev.weft.thread.Outcome;
 import dev.weft.thread.Threads;
 import java.time.Duration;
 import java.util.List;
@@ -86,7 +87,7 @@ public final class Rehearsal implements AutoCloseable {
                 client.exit(ref);
             }
         };
-        Threads.Outcome waiter = client.start(null, waits, _ -> new byte[0]);
+        Outcome waiter = client.start(null, waits, _ -> new byte[0]);
         if (!inside.await(LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
             throw new TimeoutException("a monitor was not granted");
         }

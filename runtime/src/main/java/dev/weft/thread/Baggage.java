@@ -11,7 +11,7 @@ import dev.weft.wire.Writable;
  * @param permit whether the application has unparked the thread; see {@link JavaThreads}
  * @param loading whether the call was made to load an object's state
  * @param progressMillis see {@link Progress}
- * @param contended see {@link Strand#contended}
+ * @param contended see {@link MonitorUse#contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param reports see {@link ReportTrail}
  * @param deps the unsaved records that the thread has seen

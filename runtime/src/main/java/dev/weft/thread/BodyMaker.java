@@ -31,7 +31,7 @@ final class BodyMaker {
         } finally {
             try (var _ = site.loop.lock()) {
                 TaskGroup.end(cell, body == null ? TaskGroup.State.UNDONE : TaskGroup.State.RELEASED);
-                cell.body = body;
+                cell.setBody(body);
                 cell.endMaking();
             }
         }
@@ -50,17 +50,15 @@ final class BodyMaker {
     private Object load(Strand strand, Cell cell, byte[] state) {
         Cell outer = strand.filling;
         boolean wasLoading = strand.loading;
-        strand.filling = cell;
-        strand.loading = true;
+        strand.setLoading(cell, true);
         try {
-            Object loaded = app.load(cell.ref, state, body -> cell.body = body);
+            Object loaded = app.load(cell.ref, state, cell::setBody);
             if (app.loaded(loaded)) {
                 calling(strand); // its hook counts as a call, so the body stays in the heap for a while
             }
             return loaded;
         } finally {
-            strand.filling = outer;
-            strand.loading = wasLoading;
+            strand.setLoading(outer, wasLoading);
         }
     }
 

@@ -41,13 +41,14 @@ final class Calls {
         int bounces;
 
         /** Set from when the call leaves until the strand has taken it off its stack. */
-        Strand.@Nullable Outcall away;
+        @Nullable
+        Outcall away;
 
         @Nullable
         Reply reply;
 
         Outgoing(Strand strand, Op op, Ref ref, byte[] payload) {
-            super(strand, op, ref, strand.waitedMillis);
+            super(strand, op, ref, strand.calls.waitedMillis);
             this.payload = payload;
         }
 
@@ -117,8 +118,7 @@ final class Calls {
         }
         frames.pause(strand, op != Op.EXIT);
         Outgoing call = new Outgoing(strand, op, ref, payload);
-        strand.waitedMillis = 0;
-        strand.route = call;
+        strand.calls.begin(call);
         return call;
     }
 
@@ -149,7 +149,7 @@ final class Calls {
 
     private void prepareAndLeave(Outgoing call) {
         Strand strand = call.strand;
-        strand.context = app.context().capture();
+        strand.calls.setContext(app.context().capture());
         heads.beforeCall(strand, call.owner);
         byte[] payload = pieces.sendAhead(strand, call.owner, call.op, call.payload);
         try (var _ = site.loop.lock()) {
@@ -171,19 +171,18 @@ final class Calls {
             unstack(call, call.op == Op.ENTER && reply.kind() == Reply.Kind.DONE);
             return true;
         }
-        call.state = call.strand.incoming == null ? State.AWAY : State.CALLED_BACK;
+        call.state = call.strand.calls.incoming == null ? State.AWAY : State.CALLED_BACK;
         return call.state == State.CALLED_BACK;
     }
 
     /** @param entered whether the call has won a monitor, which a block here now holds */
     private static void unstack(Outgoing call, boolean entered) {
         Strand strand = call.strand;
-        Strand.Outcall away = Objects.requireNonNull(call.away);
+        Outcall away = Objects.requireNonNull(call.away);
         call.away = null;
-        strand.outcall = away.outer;
+        strand.calls.pop(away);
         // A block runs here, so this member stays in the footprint below its monitor; see Strand.popHold.
         strand.footprint.truncate(entered ? away.footprint : away.footprintBefore);
-        strand.incoming = null;
         if (entered) {
             strand.footprint.push(away.target, strand.nameOf(call.ref));
         }
@@ -191,8 +190,8 @@ final class Calls {
 
     /** Null if the operation must be tried again. */
     private @Nullable Reply take(Outgoing call) {
-        app.context().update(call.strand.context);
-        call.strand.context = Reply.EMPTY; // a member that carries no context must not send those changes on
+        app.context().update(call.strand.calls.context);
+        call.strand.calls.setContext(Reply.EMPTY); // a member that carries no context must not send those changes on
         Reply reply = pieces.whole(call.strand, call.op, Objects.requireNonNull(call.reply));
         if (reply.kind() == Reply.Kind.REFUSED) {
             throw new RefusedError(reply.text());
@@ -226,7 +225,7 @@ final class Calls {
                 strand.resume();
             }
         } finally {
-            strand.route = call.outer;
+            strand.calls.end(call);
             frames.resume(strand, call.op, call.sinceNanos);
         }
     }

@@ -72,7 +72,7 @@ final class Casualties {
         long gone = goneFrom(strand);
         if (gone != 0) {
             fence.lost(strand, gone, reasons.computeIfAbsent(gone, site.view()::describeGone));
-        } else if (strand.head) {
+        } else if (strand.hasHead()) {
             fence.checkAnchors(strand);
         }
     }

@@ -61,7 +61,7 @@ final class Causality {
      */
     boolean mayReturn(Strand strand, long caller) {
 
-        strand.deps = ledger.unsavedOf(strand.deps);
+        strand.setDeps(ledger.unsavedOf(strand.deps));
         if (!strand.deps.isEmpty()
                 && strand.frame == null
                 && (strand.vigil != null || canSpareAWait(strand, caller))
@@ -69,14 +69,14 @@ final class Causality {
                 && !strand.deps.any((shard, _) -> !site.serves(shard))) {
             return settle(strand);
         }
-        strand.vigil = null;
+        strand.endSaveWait();
         ledger.hurryOwn(strand.deps);
         return true;
     }
 
     /** Nobody waits by choice while others may queue behind it, or where a notice costs no packet of its own. */
     private boolean canSpareAWait(Strand strand, long peer) {
-        return strand.contended == 0 && strand.held == null && notices.isQuiet(peer);
+        return strand.monitors.contended == 0 && strand.monitors.held == null && notices.isQuiet(peer);
     }
 
     boolean isHot(int shard, Ref ref) {
@@ -91,7 +91,7 @@ final class Causality {
             return meet(strand, cell);
         }
         if (strand.activeIn == cell) {
-            cell.lent = cell.lent.union(strand.deps);
+            cell.lend(strand.deps);
         }
         return true;
     }
@@ -104,13 +104,13 @@ final class Causality {
         Cell cell = frame.cell;
         Strand strand = frame.strand;
         return !(frame.hasRead || frame.keepsPart || frame.touched() != 0)
-                && !(cell.exposed || cell.borrowed || cell.repairing || cell.discarded)
+                && !(cell.exposed || cell.borrowed || cell.isRepairing() || cell.isDiscarded())
                 && !(cell.holder == strand || cell.maker == strand || cell.saver == strand);
     }
 
     /** A step: done once the strand may run in the cell, each having taken on the other's dependencies. */
     boolean meet(Strand strand, Cell cell) {
-        if (cell.discarded) {
+        if (cell.isDiscarded()) {
             strand.kill("the service of " + cell.ref + " was broken off as it entered");
             strand.checkAlive();
         }
@@ -118,7 +118,7 @@ final class Causality {
             return false;
         }
         Deps there = cell.seen.union(cell.lent);
-        if (strand.deps == there && there == cell.seen && !cell.repairing && (!cell.exposed || there.isEmpty())) {
+        if (strand.deps == there && there == cell.seen && !cell.isRepairing() && (!cell.exposed || there.isEmpty())) {
             return true;
         }
 
@@ -132,7 +132,7 @@ final class Causality {
             repair.accept(cell);
             failIfVoid(strand);
         }
-        if (cell.repairing && !busyWithIt) {
+        if (cell.isRepairing() && !busyWithIt) {
             return cell.sleep(strand);
         }
         Deps awaited = cell.exposed || both.size() > MAX_DEPS ? both : doubtful;
@@ -145,16 +145,16 @@ final class Causality {
 
     /** A thread that has neither the monitor nor any mark has left nothing in the object, but may yet while it runs. */
     private static void share(Strand strand, Cell cell, Deps both) {
-        strand.deps = both;
+        strand.setDeps(both);
         if (both.isEmpty()
                 || cell.holder == strand
                 || cell.maker == strand
                 || cell.saver == strand
                 || cell.touchedBy(strand) != 0) {
-            cell.seen = both;
+            cell.setSeen(both);
         }
         if (strand.activeIn == cell) {
-            cell.lent = both;
+            cell.setLent(both);
         }
     }
 
@@ -165,18 +165,35 @@ final class Causality {
 
     /** A step: done once everything that the strand has seen is saved. */
     boolean settle(Strand strand) {
-        strand.deps = ledger.unsavedOf(strand.deps);
+        strand.setDeps(ledger.unsavedOf(strand.deps));
         failIfVoid(strand);
         return ledger.decided(strand, strand.deps);
     }
 
     /** Begins the wait of {@link #settle} for a strand that is still parked. If true, the ledger will wake it. */
     boolean beginsToSettle(Strand strand) {
-        strand.deps = ledger.unsavedOf(strand.deps);
+        strand.setDeps(ledger.unsavedOf(strand.deps));
         return !strand.deps.any(ledger.lost) && !ledger.decided(strand, strand.deps);
     }
 
-    boolean hasNothingOpen(Strand strand, Cell cell) {
+    /** The frame's code is about to reach outside its object. Waits until all that it has seen is saved. */
+    void expose(Frame frame) {
+        Strand strand = frame.strand;
+        try (var _ = site.loop.lock()) {
+            frame.cell.markExposed();
+            strand.label();
+        }
+        if (strand.death != null) {
+            strand.death.forgetError();
+        }
+        // A dead thread's handlers may still speak, but not of what could be lost.
+        if (strand.death == null || !hasNothingOpen(strand, frame.cell)) {
+            strand.await(() -> true);
+        }
+        frame.markExposed();
+    }
+
+    private boolean hasNothingOpen(Strand strand, Cell cell) {
         try (var _ = site.loop.lock()) {
             return cell.unstamped == null
                     && !strand.deps.union(cell.seen).union(cell.lent).any(ledger.unsaved);
@@ -217,7 +234,7 @@ final class Causality {
 
     /** The cell reflects this record from now on. */
     void saw(Cell cell, long stamp) {
-        cell.seen = cell.seen.union(Deps.of(cell.shard, stamp));
+        cell.see(Deps.of(cell.shard, stamp));
     }
 
     /** This node has written a record of the object. */

@@ -6,13 +6,25 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A shared object while it is in use, or kept in the heap, on its owner: its body, its monitor and its last save. */
 final class Cell extends Monitor {
-    /** Fields that a dead thread may have changed without the monitor. */
-    record Stain(Cell cell, long fields) {}
+    /**
+     * Whether threads may enter.
+     *
+     * <pre>
+     * READY -> REPAIRING -> READY      it has built on a record that is lost, and those versions are undone
+     * READY, REPAIRING -> DISCARDED    its state is in doubt, or it was idle and has been dropped from the heap
+     * </pre>
+     */
+    private enum Status {
+        READY,
+        /** Newcomers wait. */
+        REPAIRING,
+        /** Whoever still uses it is dead. Newcomers wait until they have gone, and load the object afresh. */
+        DISCARDED
+    }
 
     /**
      * What the cell's {@link #maker} is doing. Others wait to enter meanwhile.
@@ -48,10 +60,8 @@ final class Cell extends Monitor {
     boolean borrowed;
 
     /** The newest writes of a borrowed cell, until the primary has taken them. */
-    Loans.@Nullable Request unstamped;
-
-    /** The body is given up, and whoever still uses the cell is dead. */
-    boolean discarded;
+    @Nullable
+    LoanedWrite unstamped;
 
     /** Code in this object has reached outside it, so nothing unsaved may run in it, and the body may be referred to. */
     boolean exposed;
@@ -74,8 +84,7 @@ final class Cell extends Monitor {
     /** The dependencies of the threads that may be running in the object, and so may be writing it. */
     Deps lent = Deps.NONE;
 
-    /** Void versions are being undone, and nobody may enter. */
-    boolean repairing;
+    private Status status = Status.READY;
 
     Making making = Making.NOTHING;
 
@@ -101,43 +110,18 @@ final class Cell extends Monitor {
     @Nullable
     List<Thread> stopping;
 
-    /** The save under way has the changes of frames; see {@link Frame#saving}. */
-    boolean covering;
-
     /** Strands to wake when the maker, the saver or the holder is done. */
     private @Nullable List<Strand> sleepers;
 
-    @Nullable
-    Frame frames;
+    final FrameSet frames = new FrameSet();
 
-    /** A strand that may be running code in the object; the others follow through {@link Strand#nextActive}. */
-    @Nullable
-    Strand active;
-
+    /** The monitor that the holder took on this member before this one. */
     @Nullable
     Cell heldBelow;
-
-    /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
-    long heldTouched;
-
-    /** The hold is being undone, so nothing of it may be saved. */
-    boolean holdIsVoid;
 
     /** Null until the holder, or the constructor, starts a task. */
     @Nullable
     TaskGroup tasks;
-
-    /** Null until a call without the monitor changes the object during this hold. */
-    volatile @Nullable SharedHold sharedHold;
-
-    /** Null until a frame is {@link #list listed}. */
-    private @Nullable LinkedHashSet<Frame> listed;
-
-    /** How many of its frames are watched, are {@link Frame#unsaved}, and have paused in an update. */
-    int watched;
-
-    int unsavedFrames;
-    int pausedInUpdates;
 
     /** What it counts for among the idle cells, or 0 if it is not one of them; see {@link Cells}. */
     int idleBytes;
@@ -160,6 +144,167 @@ final class Cell extends Monitor {
         return history == null ? null : history.state();
     }
 
+    // Its stay on this node
+
+    /** Returns whether it was idle. */
+    boolean addUser() {
+        return users++ == 0;
+    }
+
+    /** Returns whether it has fallen idle. */
+    boolean removeUser() {
+        return --users <= 0;
+    }
+
+    boolean isRepairing() {
+        return status == Status.REPAIRING;
+    }
+
+    boolean isDiscarded() {
+        return status == Status.DISCARDED;
+    }
+
+    void beginRepair() {
+        if (status == Status.READY) {
+            status = Status.REPAIRING;
+        }
+    }
+
+    void endRepair() {
+        if (status == Status.REPAIRING) {
+            status = Status.READY;
+        }
+    }
+
+    void discard() {
+        status = Status.DISCARDED;
+    }
+
+    /** Its shard moves to another primary while the object is in use here. */
+    void borrow() {
+        borrowed = true;
+    }
+
+    void setUnstamped(@Nullable LoanedWrite newest) {
+        unstamped = newest;
+    }
+
+    void markExposed() {
+        exposed = true;
+    }
+
+    void setMustStay(boolean hasUnsavableState) {
+        mustStay = hasUnsavableState;
+    }
+
+    // Its saved state, and the unsaved records behind it
+
+    void setHistory(@Nullable History written) {
+        history = written;
+    }
+
+    /** For the saver. */
+    void setEdit(@Nullable StateEdit found) {
+        edit = found;
+    }
+
+    /** The body or the monitor may reflect these records from now on. */
+    void see(Deps records) {
+        seen = seen.union(records);
+    }
+
+    /** What it leaves out must be saved, or undone here. */
+    void setSeen(Deps records) {
+        seen = records;
+    }
+
+    /** A thread that depends on these records may be running here. */
+    void lend(Deps records) {
+        lent = lent.union(records);
+    }
+
+    void setLent(Deps records) {
+        lent = records;
+    }
+
+    /** Takes the lock. A record may hold what an interrupted thread has written here, so it follows what that thread has inherited. */
+    void passInheritedTo(Strand writer) {
+        try (var _ = writer.site.loop.lock()) {
+            hasHeirs = false;
+            for (Frame frame = frames.first; frame != null; frame = frame.next) {
+                if (!frame.strand.inherited.isEmpty() && frame.strand.death == null) {
+                    writer.dependOn(frame.strand.inherited);
+                    hasHeirs = true;
+                }
+            }
+        }
+    }
+
+    // Its monitor
+
+    /** Moves the strand to the end of the queue, or of the waiters. */
+    void putInLine(Strand strand, Place place) {
+        move(strand, place);
+        strand.monitors.awaited = this;
+    }
+
+    /** The monitor must be free. */
+    void beginHold(Strand strand) {
+        holder = strand;
+        holderNotified = strand.monitors.place == Place.NOTIFIED;
+        strand.monitors.add(this);
+        strand.leaveLine();
+    }
+
+    /** Frees the monitor. Returns the first in the queue, which the caller must make the next holder. */
+    @Nullable
+    Strand endHold(Strand strand) {
+        strand.monitors.remove(this);
+        holder = null;
+        heldTouched = 0;
+        holderNotified = false;
+        token = 0;
+        holdIsVoid = false;
+        if (sharedHold != null) {
+            sharedHold = null;
+        }
+        if (maker == null) {
+            TaskGroup.end(this, strand.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);
+        }
+        wakeSleepers();
+        if (holderQueued && strand.monitors.contended > 0) {
+            strand.monitors.contended--;
+        }
+        Strand next = firstQueued();
+        holderQueued = queueLength() > 1;
+        if (next != null && holderQueued) {
+            next.monitors.contended++;
+        }
+        return next;
+    }
+
+    /** Moves a dead strand's hold, with its unsaved writes, to the thread that will undo them. */
+    void transferHold(Strand from, Strand to) {
+        from.monitors.remove(this);
+        to.monitors.add(this);
+        holder = to;
+        holdIsVoid = true;
+    }
+
+    // Its body
+
+    void setBody(@Nullable Object made) {
+        body = made;
+    }
+
+    /** The object has been deleted, so its body and the hold's changes no longer count. */
+    void deleted() {
+        body = null;
+        heldTouched = 0;
+        mustStay = false;
+        TaskGroup.end(this, TaskGroup.State.RELEASED);
+    }
+
     void beginMaking(Strand strand, Making what) {
         maker = strand;
         making = what;
@@ -178,7 +323,9 @@ final class Cell extends Monitor {
         wakeSleepers();
     }
 
-    /** A step that is not yet done. */
+    // The threads in it
+
+    /** A step that is not yet done: the strand is woken when the maker, the saver or the holder is. */
     boolean sleep(Strand strand) {
         if (sleepers == null) {
             sleepers = new ArrayList<>();
@@ -198,45 +345,24 @@ final class Cell extends Monitor {
         Frame frame = new Frame(strand, this, body);
         frame.group = TaskGroup.joinedIn(this);
         if (frame.group != null) {
-            list(frame);
+            frames.list(frame);
         }
         hasHeirs |= !strand.inherited.isEmpty();
-        frame.next = frames;
-        if (frames != null) {
-            frames.previous = frame;
-        }
-        frames = frame;
+        frames.add(frame);
         strand.setFrame(frame);
         return frame;
     }
 
     void pop(Frame frame) {
-        Watches.end(frame);
-        setUnsaved(frame, false);
-        if (frame.listed && listed != null) {
-            frame.listed = false;
-            listed.remove(frame);
-        }
-        if (frame.previous == null) {
-            frames = frame.next;
-        } else {
-            frame.previous.next = frame.next;
-        }
-        if (frame.next != null) {
-            frame.next.previous = frame.previous;
-        }
-        frame.previous = null;
-        frame.next = null;
+        frame.unwatch();
+        frames.remove(frame);
         frame.strand.setFrame(frame.outer);
     }
 
+    /** The strand may run code in this object from now on. */
     void activate(Strand strand) {
-        lent = lent.union(strand.deps);
-        strand.nextActive = active;
-        if (active != null) {
-            active.previousActive = strand;
-        }
-        active = strand;
+        lend(strand.deps);
+        frames.activate(strand);
     }
 
     void deactivate(Strand strand) {
@@ -247,19 +373,11 @@ final class Cell extends Monitor {
                 && frame.log == null
                 && frame.touched() != 0
                 && !frame.isInHold()) {
-            setUnsaved(frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
+            frames.setUnsaved(
+                    frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
         }
-        if (strand.previousActive == null) {
-            active = strand.nextActive;
-        } else {
-            strand.previousActive.nextActive = strand.nextActive;
-        }
-        if (strand.nextActive != null) {
-            strand.nextActive.previousActive = strand.previousActive;
-        }
-        strand.previousActive = null;
-        strand.nextActive = null;
-        if (active == null) {
+        frames.deactivate(strand);
+        if (frames.active == null) {
             lent = Deps.NONE;
         }
     }
@@ -278,67 +396,10 @@ final class Cell extends Monitor {
     /** Under the lock: the marks of the holder and its tasks. */
     long unreleased() {
         long marks = holder == null ? 0 : touchedBy(holder);
-        for (Frame frame : tasks == null ? List.<Frame>of() : unsettled()) {
+        for (Frame frame : tasks == null ? List.<Frame>of() : frames.unsettled()) {
             marks |= frame.group == tasks ? frame.touched() : 0;
         }
         return marks;
-    }
-
-    /** Under the lock. Whoever makes a frame {@link Frame#isUnsettled} lists it. */
-    void list(Frame frame) {
-        if (!frame.listed) {
-            frame.listed = true;
-            if (listed == null) {
-                listed = new LinkedHashSet<>(2);
-            }
-            listed.add(frame);
-        }
-    }
-
-    /**
-     * Under the lock: the frames that a save or a new holder must look at. Those are the listed ones, and those that may be
-     * running. All others have paused with nothing unsaved, and a hot object has thousands of them.
-     */
-    List<Frame> unsettled() {
-        List<Frame> some = new ArrayList<>();
-        for (var each = listed == null ? null : listed.iterator(); each != null && each.hasNext(); ) {
-            Frame frame = each.next();
-            frame.listed = frame.isUnsettled();
-            if (frame.listed) {
-                some.add(frame);
-            } else {
-                each.remove();
-            }
-        }
-        for (Strand strand = active; strand != null; strand = strand.nextActive) {
-            if (strand.frame != null && !strand.frame.listed) {
-                some.add(strand.frame);
-            }
-        }
-        return some;
-    }
-
-    /** Under the lock: a copy of all, for an undoing. */
-    List<Frame> frames() {
-        List<Frame> all = new ArrayList<>();
-        for (Frame frame = frames; frame != null; frame = frame.next) {
-            all.add(frame);
-        }
-        return all;
-    }
-
-    boolean hasFrame(Frame frame) {
-        return frames == frame || frame.previous != null;
-    }
-
-    void setUnsaved(Frame frame, boolean unsaved) {
-        if (frame.unsaved != unsaved) {
-            frame.unsaved = unsaved;
-            if (unsaved) {
-                list(frame);
-            }
-            unsavedFrames += unsaved ? 1 : -1;
-        }
     }
 
     /** Not while the object is under construction or deleted, nor when called back from its own save or load. */
@@ -359,21 +420,10 @@ final class Cell extends Monitor {
         return frame.body == body && maySave(frame.strand);
     }
 
-    /** The union of these fields over the frames of living threads, but for one. Takes the lock. */
-    long ofLiving(Site site, @Nullable Strand except, ToLongFunction<Frame> fields) {
-        long union = 0;
-        try (var _ = site.loop.lock()) {
-            for (Frame frame = frames; frame != null; frame = frame.next) {
-                union |= frame.strand != except && frame.strand.death == null ? fields.applyAsLong(frame) : 0;
-            }
-        }
-        return union;
-    }
-
     /** Everyone who runs in the object, holds its monitor or waits for it. */
     List<Strand> occupants() {
         Set<Strand> occupants = new LinkedHashSet<>(queued(Integer.MAX_VALUE));
-        for (Frame frame = frames; frame != null; frame = frame.next) {
+        for (Frame frame = frames.first; frame != null; frame = frame.next) {
             occupants.add(frame.strand);
         }
         occupants.addAll(waiters(Integer.MAX_VALUE));

@@ -4,11 +4,8 @@ import dev.weft.model.Ref;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +32,7 @@ final class Cells {
     /** How many cells of each shard the table has. A call to another node then needs no look in it. */
     private int[] counts = {};
 
-    /** The ends of the list of idle cells that may be dropped. */
-    private @Nullable Cell oldestIdle;
-
-    private @Nullable Cell newestIdle;
-    private long idleBytes;
+    private final IdleCells idle = new IdleCells();
 
     /** @param giveBack returns a borrowed object that has fallen idle to its primary */
     Cells(Site site, Application app, Ledger ledger, Causality causality, Consumer<Cell> giveBack) {
@@ -78,16 +71,16 @@ final class Cells {
     }
 
     void use(Cell cell) {
-        if (cell.users++ == 0) {
-            forgetIdle(cell);
+        if (cell.addUser()) {
+            idle.remove(cell);
         }
     }
 
     void leave(Cell cell) {
-        if (--cell.users > 0) {
+        if (!cell.removeUser()) {
             return;
         }
-        if (cell.borrowed || cell.discarded || cell.body == null || cell.history == null) {
+        if (cell.borrowed || cell.isDiscarded() || cell.body == null || cell.history == null) {
             leaveForGood(cell);
         } else if (!cell.mustStay) {
             keepOrDrop(cell, cell.history.state().length);
@@ -96,20 +89,15 @@ final class Cells {
 
     /** The strand leaves a frame while it holds an application lock, which may be in that cell. */
     void pin(Strand strand, Cell cell) {
-        if (strand.pinned == null) {
-            strand.pinned = new LinkedHashSet<>();
-        }
-        if (strand.pinned.add(cell)) {
+        if (strand.ownLocks().pin(cell)) {
             use(cell);
         }
     }
 
     /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
     void unpinAll(Strand strand) {
-        Set<Cell> cells = strand.pinned;
-        strand.pinned = null;
-        for (Cell cell : cells == null ? Set.<Cell>of() : cells) {
-            if (strand.pins > 0) {
+        for (Cell cell : strand.locks.takePinned()) {
+            if (strand.locks.held() > 0) {
                 discard(cell, "thread " + strand.id + " ended holding a lock inside " + cell.ref);
                 if (cell.body != null) {
                     app.abandon(cell.body, strand.id);
@@ -117,11 +105,13 @@ final class Cells {
             }
             leave(cell);
         }
-        strand.pins = 0;
+        if (strand.locks.held() != 0) {
+            strand.ownLocks().clear();
+        }
     }
 
     private void leaveForGood(Cell cell) {
-        boolean keptOthersOut = cell.discarded;
+        boolean keptOthersOut = cell.isDiscarded();
         if (drop(cell) && cell.borrowed) {
             giveBack.accept(cell);
         }
@@ -135,17 +125,9 @@ final class Cells {
             drop(cell);
             return;
         }
-        cell.idleBytes = bytes + OVERHEAD_BYTES;
-        idleBytes += cell.idleBytes;
-        cell.idleBefore = newestIdle;
-        if (newestIdle == null) {
-            oldestIdle = cell;
-        } else {
-            newestIdle.idleAfter = cell;
-        }
-        newestIdle = cell;
-        while (idleBytes > idleLimitBytes && oldestIdle != cell) {
-            drop(Objects.requireNonNull(oldestIdle));
+        idle.add(cell, bytes + OVERHEAD_BYTES);
+        while (idle.bytes() > idleLimitBytes && idle.oldest() != cell) {
+            drop(idle.oldest());
         }
     }
 
@@ -166,7 +148,7 @@ final class Cells {
             drop(cell);
             return false;
         }
-        cell.borrowed = true;
+        cell.borrow();
         return true;
     }
 
@@ -180,8 +162,8 @@ final class Cells {
      * user is fenced.
      */
     void discard(Cell cell, String reason) {
-        if (!cell.discarded) {
-            cell.discarded = true;
+        if (!cell.isDiscarded()) {
+            cell.discard();
             if (cell.users == 0) {
                 leaveForGood(cell);
             }
@@ -190,8 +172,8 @@ final class Cells {
     }
 
     private boolean drop(Cell cell) {
-        forgetIdle(cell);
-        cell.discarded = true;
+        idle.remove(cell);
+        cell.discard();
         return remove(cell);
     }
 
@@ -199,25 +181,5 @@ final class Cells {
         boolean removed = table.remove(cell.ref, cell);
         counts[cell.shard] -= removed ? 1 : 0;
         return removed;
-    }
-
-    private void forgetIdle(Cell cell) {
-        if (cell.idleBytes == 0) {
-            return;
-        }
-        idleBytes -= cell.idleBytes;
-        cell.idleBytes = 0;
-        if (cell.idleBefore == null) {
-            oldestIdle = cell.idleAfter;
-        } else {
-            cell.idleBefore.idleAfter = cell.idleAfter;
-        }
-        if (cell.idleAfter == null) {
-            newestIdle = cell.idleBefore;
-        } else {
-            cell.idleAfter.idleBefore = cell.idleBefore;
-        }
-        cell.idleBefore = null;
-        cell.idleAfter = null;
     }
 }

@@ -7,7 +7,8 @@ import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Queued;
 import dev.weft.inspect.ThreadState;
-import dev.weft.inspect.Witness;
+import dev.weft.inspect.Witness.Answer;
+import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.Writable;
 import java.util.ArrayList;
@@ -27,34 +28,33 @@ import org.jspecify.annotations.Nullable;
  * <p>A scan gives the loop back after each few hundred threads. So each row is true of one instant, and two rows need
  * not be of the same one.
  */
-public final class Census implements Witness {
-    private final ThreadRuntime runtime;
+final class Census {
+    private final Loop loop;
+    private final Strands strands;
+    private final Meters meters;
+    private final Interrupts interrupts;
 
-    public Census(ThreadRuntime runtime) {
-        this.runtime = runtime;
+    Census(Loop loop, Strands strands, Meters meters, Interrupts interrupts) {
+        this.loop = loop;
+        this.strands = strands;
+        this.meters = meters;
+        this.interrupts = interrupts;
     }
 
-    @Override
-    public boolean answer(Query query, Answer answer) {
-        Wiring wiring = runtime.wiring();
-        if (wiring == null) {
-            return false;
-        }
+    void answer(Query query, Answer answer) {
         switch (query) {
-            case Query.Origins origins -> origins(wiring, origins, answer);
-            case Query.Matching matching -> matching(wiring, matching, answer);
-            case Query.Describe describe -> describe(wiring, describe, answer);
-            case Query.Locks locks -> locks(wiring, locks, answer);
-            case Query.Queues _ -> queues(wiring, answer);
-            case Query.Measure _ -> answerWith(wiring.meters.read(), answer);
-            case Query.Methods _ -> answerWithAll(wiring.meters.methodTotals(), answer);
-            case Query.Recent(int minutes, CallTime.Rank by) ->
-                answerWithAll(wiring.meters.recentCalls(minutes, by), answer);
+            case Query.Origins origins -> origins(origins, answer);
+            case Query.Matching matching -> matching(matching, answer);
+            case Query.Describe describe -> describe(describe, answer);
+            case Query.Locks locks -> locks(locks, answer);
+            case Query.Queues _ -> queues(answer);
+            case Query.Measure _ -> answerWith(meters.read(), answer);
+            case Query.Methods _ -> answerWithAll(meters.methodTotals(), answer);
+            case Query.Recent(int minutes, CallTime.Rank by) -> answerWithAll(meters.recentCalls(minutes, by), answer);
             case Query.Interrupt(ThreadId thread) -> {
-                var _ = wiring.interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
+                var _ = interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
             }
         }
-        return true;
     }
 
     private static void answerWith(Writable row, Answer answer) {
@@ -67,7 +67,7 @@ public final class Census implements Witness {
     }
 
     /** Strands are in order of arrival, so the first that match are the oldest. */
-    private static void origins(Wiring wiring, Query.Origins query, Answer answer) {
+    private void origins(Query.Origins query, Answer answer) {
         List<Births.Birth> oldest = new ArrayList<>();
         int[] count = {0};
         Consumer<Strand> visit = strand -> {
@@ -80,10 +80,10 @@ public final class Census implements Witness {
                 oldest.add(birth);
             }
         };
-        wiring.strands.scan(visit, () -> answerWith(new Births(count[0], oldest), answer));
+        strands.scan(visit, () -> answerWith(new Births(count[0], oldest), answer));
     }
 
-    private static void matching(Wiring wiring, Query.Matching query, Answer answer) {
+    private void matching(Query.Matching query, Answer answer) {
         Consumer<Strand> visit = strand -> {
             if ((query.state() == null || query.state() == state(strand))
                     && (query.object().isEmpty() || touches(strand, query.object()))
@@ -91,22 +91,22 @@ public final class Census implements Witness {
                 answer.add(strand.id);
             }
         };
-        wiring.strands.scan(visit, answer::end);
+        strands.scan(visit, answer::end);
     }
 
-    private static void describe(Wiring wiring, Query.Describe query, Answer answer) {
+    private void describe(Query.Describe query, Answer answer) {
         Consumer<ThreadId> visit = thread -> {
-            Strand strand = wiring.strands.get(thread);
+            Strand strand = strands.get(thread);
             if (strand != null) {
                 answer.add(presence(strand, query.withStack()));
             }
         };
-        new Slices<>(wiring.site.loop, visit, answer::end).run(query.threads());
+        new Slices<>(loop, visit, answer::end).run(query.threads());
     }
 
-    private static void queues(Wiring wiring, Answer answer) {
+    private void queues(Answer answer) {
         Consumer<Strand> visit = strand -> {
-            Cell cell = strand.awaited;
+            Cell cell = strand.monitors.awaited;
             if (cell != null
                     && state(strand) == ThreadState.BLOCKED
                     && cell.holder != null
@@ -115,14 +115,14 @@ public final class Census implements Witness {
                         strand.id,
                         cell.ref.toString(),
                         cell.holder.id,
-                        strand.awaitingSinceNanos,
+                        strand.monitors.awaitingSinceNanos,
                         awaitedMillis(strand)));
             }
         };
-        wiring.strands.scan(visit, answer::end);
+        strands.scan(visit, answer::end);
     }
 
-    private static void locks(Wiring wiring, Query.Locks query, Answer answer) {
+    private void locks(Query.Locks query, Answer answer) {
         record Rank(Cell cell, boolean dead, int queued, int waiting) {}
         Comparator<Rank> order =
                 Comparator.comparing(Rank::dead).thenComparingInt(Rank::queued).thenComparingInt(Rank::waiting);
@@ -140,11 +140,11 @@ public final class Census implements Witness {
             }
         };
         Consumer<Strand> visit = strand -> {
-            for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+            for (Cell cell = strand.monitors.held; cell != null; cell = cell.heldBelow) {
                 consider.accept(cell);
             }
-            if (strand.awaited != null) {
-                consider.accept(strand.awaited);
+            if (strand.monitors.awaited != null) {
+                consider.accept(strand.monitors.awaited);
             }
         };
         Consumer<Rank> report = rank -> {
@@ -152,7 +152,7 @@ public final class Census implements Witness {
                 answer.add(lockState(rank.cell()));
             }
         };
-        wiring.strands.scan(visit, () -> new Slices<>(wiring.site.loop, report, answer::end).run(best));
+        strands.scan(visit, () -> new Slices<>(loop, report, answer::end).run(best));
     }
 
     private static LockState lockState(Cell cell) {
@@ -170,17 +170,17 @@ public final class Census implements Witness {
 
     private static Presence presence(Strand strand, boolean withStack) {
         Death death = strand.death;
-        Cell awaited = strand.awaited;
+        Cell awaited = strand.monitors.awaited;
         Cell current = awaited != null || strand.frame == null ? awaited : strand.frame.cell;
         List<String> holds = new ArrayList<>();
-        for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+        for (Cell cell = strand.monitors.held; cell != null; cell = cell.heldBelow) {
             holds.addFirst(cell.ref.toString());
         }
         Set<Long> others = new LinkedHashSet<>();
         for (int i = 0; i < strand.footprint.size(); i++) {
             others.add(strand.footprint.member(i));
         }
-        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+        for (Outcall call = strand.calls.outcall; call != null; call = call.outer) {
             others.add(call.target);
         }
         return new Presence(
@@ -209,10 +209,10 @@ public final class Census implements Witness {
     private static ThreadState state(Strand strand) {
         if (strand.death != null) {
             return ThreadState.DEAD;
-        } else if (!strand.head || strand.thread == null) {
+        } else if (!strand.hasHead() || strand.thread == null) {
             return ThreadState.CALLING;
-        } else if (strand.awaited != null) {
-            return strand.place.isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
+        } else if (strand.monitors.awaited != null) {
+            return strand.monitors.place.isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
         }
         return switch (strand.thread.getState()) {
             case WAITING, TIMED_WAITING -> strand.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;
@@ -226,12 +226,12 @@ public final class Census implements Witness {
                 return true;
             }
         }
-        for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+        for (Cell cell = strand.monitors.held; cell != null; cell = cell.heldBelow) {
             if (isNamed(cell, text)) {
                 return true;
             }
         }
-        return strand.awaited != null && isNamed(strand.awaited, text);
+        return strand.monitors.awaited != null && isNamed(strand.monitors.awaited, text);
     }
 
     private static boolean isNamed(Cell cell, String text) {
@@ -247,7 +247,7 @@ public final class Census implements Witness {
     }
 
     private static long awaitedMillis(Strand strand) {
-        return millisSince(strand, strand.awaitingSinceNanos);
+        return millisSince(strand, strand.monitors.awaitingSinceNanos);
     }
 
     private static long millisSince(Strand strand, long nanos) {
@@ -255,11 +255,11 @@ public final class Census implements Witness {
     }
 
     /** An ordinary thread that rests outside all shared calls, as a pool's idle worker does, has nothing to show. */
-    private static boolean isListed(Strand strand) {
+    private boolean isListed(Strand strand) {
         boolean idle = strand.life != null
                 && strand.life.ordinary
                 && !strand.isInside()
                 && state(strand) == ThreadState.PARKED;
-        return !idle && Wiring.of(strand).strands.get(strand.id) == strand;
+        return !idle && strands.get(strand.id) == strand;
     }
 }

@@ -37,7 +37,7 @@ final class Changes {
         this.cell = cell;
         this.diff = diff;
         try (var _ = Objects.requireNonNull(cell.saver).site.loop.lock()) {
-            frames = cell.unsettled();
+            frames = cell.frames.unsettled();
             marks = cell.unreleased();
             hold = cell.sharedHold;
         }
@@ -59,7 +59,7 @@ final class Changes {
         if (hold == null || log == null) {
             return marks;
         }
-        hold.changed |= log.assigned() | diff.fieldsWith(log.targets(), 0, marks) | (log.isIncomplete() ? marks : 0);
+        hold.addChanged(log.assigned() | diff.fieldsWith(log.targets(), 0, marks) | (log.isIncomplete() ? marks : 0));
         long underWay = 0;
         for (Frame frame : frames) {
             underWay |= frame.isInHold() ? frame.owed | underWay(frame) : 0;
@@ -142,7 +142,7 @@ final class Changes {
     /** The holder need not be watched once no call has a change left. Follows {@link #byHolder}. */
     void stopWatchingHolderUnless(boolean needed) {
         if (hold != null && !needed) {
-            hold.log = null;
+            hold.stopLog();
         }
     }
 }

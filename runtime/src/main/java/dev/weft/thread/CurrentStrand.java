@@ -8,19 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Ties each Java thread to its strand, and stops it when it is dead, too deep or has had its turn. */
 final class CurrentStrand {
-    /** A thread that has made this many runtime calls without parking may be recursing without end. */
-    private static final int STEPS_BEFORE_PROBE = 256;
-
-    /**
-     * Outside all objects only the application's own methods lie between two runtime calls, and this many fit in what a
-     * probe has found free. A thread that only starts others never parks, and a probe costs more than a start.
-     */
-    private static final int STEPS_BETWEEN_PROBES_OUTSIDE = 8;
-
-    private static final int STEPS_BEFORE_DEPTH_CHECK = 4_096;
-
-    /** A yield ends a whole time slice, which counts as this many steps. */
-    private static final int STEPS_PER_SLICE = 128;
 
     private static final ScopedValue<Boolean> ASIDE = ScopedValue.newInstance();
 
@@ -57,13 +44,13 @@ final class CurrentStrand {
     <T extends @Nullable Object> T aside(Supplier<T> observer) {
         Strand strand = get();
         if (strand != null) {
-            strand.aside = true;
+            strand.setAside(true);
         }
         try {
             return ScopedValue.where(ASIDE, true).call(observer::get);
         } finally {
             if (strand != null) {
-                strand.aside = false;
+                strand.setAside(false);
             }
         }
     }
@@ -72,7 +59,7 @@ final class CurrentStrand {
     Strand require() {
         Strand strand = get();
         if (strand != null && (strand.death == null || !isReborn(strand, strand.death))) {
-            step(strand);
+            strand.step();
             return strand;
         }
         if (ASIDE.isBound()) {
@@ -80,44 +67,19 @@ final class CurrentStrand {
         }
         long askedNanos = loop.nanoTime();
         Strand attached = current.await(wiring -> wiring.origin.attach());
-        attached.waitedMillis = (int) ((loop.nanoTime() - askedNanos) / Limits.MILLI);
+        attached.calls.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
         ordinary.set(attached);
-        JavaThreads.attached(Thread.currentThread(), attached);
+        Strands.attached(Thread.currentThread(), attached);
         return attached;
-    }
-
-    static void step(Strand strand) {
-        if (++strand.steps > STEPS_BEFORE_PROBE) {
-            Stacks.probe();
-            if (strand.mounted) {
-                // That moves its frames off the carrier's stack as parking does, which is far cheaper than more probes.
-                strand.steps = 0;
-                Thread.yield();
-            } else if (strand.frame == null) {
-                strand.steps = STEPS_BEFORE_PROBE - STEPS_BETWEEN_PROBES_OUTSIDE;
-            }
-        }
-        count(strand, 1);
-    }
-
-    private static void count(Strand strand, int steps) {
-        strand.sinceDepthCheck += steps;
-        if (strand.sinceDepthCheck > STEPS_BEFORE_DEPTH_CHECK) {
-            strand.sinceDepthCheck = 0;
-            Stacks.limit();
-        }
     }
 
     private boolean isReborn(Strand strand, Death death) {
         try (var _ = loop.lock()) {
             if (strand.life == null || !strand.life.ordinary || strand.isInside()) {
-                death.error = null;
+                death.forgetError();
                 return false;
             }
-            if (death.kicked) {
-                death.kicked = false;
-                strand.clearInterrupt();
-            }
+            strand.takeBackWakingInterrupt(death);
             return true;
         }
     }
@@ -134,13 +96,13 @@ final class CurrentStrand {
                     strand.await(() -> true);
                 }
             } else if (death.mustStop(strand, loop.nanoTime())) {
-                death.error = null;
+                death.forgetError();
                 throw strand.failure(death);
             }
         }
         if (loop.sliceUsed()) {
             if (strand != null) {
-                count(strand, STEPS_PER_SLICE);
+                strand.stack.yielded();
             }
             Thread.yield();
         }

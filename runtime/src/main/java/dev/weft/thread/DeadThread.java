@@ -59,18 +59,18 @@ final class DeadThread {
         this.death = death;
         monitors = strand.footprint.monitors();
         List<Echo.Callee> callees = callees(strand);
-        Strand.Outcall call = strand.outcall;
+        Outcall call = strand.calls.outcall;
         boolean entering = call != null && call.enters && call.reply != null;
         echo = new Echo(cluster, strand.id, death.reason);
         echo.begin(strand.footprint, callees);
-        lostMonitors =
-                new LostMonitors(cluster, strand.id, death.reason, strand.footprint, callees, strand.head && !entering);
+        lostMonitors = new LostMonitors(
+                cluster, strand.id, death.reason, strand.footprint, callees, strand.hasHead() && !entering);
     }
 
     /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */
     static List<Echo.Callee> callees(Strand strand) {
         List<Echo.Callee> callees = new ArrayList<>(1);
-        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+        for (Outcall call = strand.calls.outcall; call != null; call = call.outer) {
             if (call.reply == null || call.enters) {
                 callees.add(new Echo.Callee(call.target, call.footprint));
             }
@@ -95,8 +95,8 @@ final class DeadThread {
                 && (strand.life == null
                         || strand.frame != null
                         || strand.filling != null
-                        || strand.anchors.length > 0
-                        || (strand.outcall != null && strand.outcall.enters)
+                        || strand.locks.anchors().length > 0
+                        || (strand.calls.outcall != null && strand.calls.outcall.enters)
                         || strand.footprint.size() > 1
                         || !strand.footprint.monitors().isEmpty());
     }

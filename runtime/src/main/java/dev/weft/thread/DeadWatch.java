@@ -115,8 +115,7 @@ final class DeadWatch {
                 && !strand.isBlocked()
                 && (strand.isStarted() || strand.isInside())
                 && !ClassInits.isRunning(strand.thread)) {
-            thread.death.kicked = true;
-            strand.raise();
+            strand.wakeWithInterrupt(thread.death);
         }
     }
 

@@ -40,7 +40,7 @@ final class Deadlines {
 
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
     private static final class Watch {
-        private final Route call;
+        private final PendingCall call;
 
         /** The member whose heartbeat last named the thread, or 0. */
         private long head;
@@ -52,7 +52,7 @@ final class Deadlines {
         private int unservedShard;
         private long unservedAt;
 
-        private Watch(Route call) {
+        private Watch(PendingCall call) {
             this.call = call;
         }
     }
@@ -159,7 +159,7 @@ final class Deadlines {
         if (strand == null || strand.life == null || strand.death != null) {
             return null;
         }
-        Route call = strand.route;
+        PendingCall call = strand.calls.pending;
         while (call != null && call.outer != null) {
             call = call.outer;
         }
@@ -180,12 +180,12 @@ final class Deadlines {
         return watch == null ? 0 : watch.head;
     }
 
-    private long age(Route call) {
+    private long age(PendingCall call) {
         return site.loop.nanoTime() - call.sinceNanos;
     }
 
     /** A call is seen within a period. If it seems older, it waited for this member to join, or this process was slow. */
-    private Watch newWatch(Route call) {
+    private Watch newWatch(PendingCall call) {
         boolean waitedToJoin = joinedNanos - call.sinceNanos > 0;
         boolean paused = !waitedToJoin && pulse.thawedNanos(site.loop.nanoTime()) - call.sinceNanos > 0;
         Watch watch = new Watch(call);
@@ -226,7 +226,7 @@ final class Deadlines {
         near.removeIf(strand -> !mayFallDue(strand));
         if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
             sweptAt = now;
-            watches.keySet().removeIf(strand -> strand.route == null || strand.death != null);
+            watches.keySet().removeIf(strand -> strand.calls.pending == null || strand.death != null);
         }
     }
 
@@ -277,7 +277,7 @@ final class Deadlines {
         if (watch.outage == OutageLength.LONG) {
             return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
         }
-        long owner = watch.call.owner;
+        long owner = watch.call.owner();
         return "a call to " + watch.call.ref + " was held up for 4 s by a failure"
                 + (owner == 0 ? "" : (site.isGone(owner) ? ": " : "; it went to ") + site.nameOf(owner));
     }

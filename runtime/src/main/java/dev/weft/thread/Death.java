@@ -22,7 +22,7 @@ final class Death {
     ThreadFailedError error;
 
     /** The thread is inside a monitor that is not, or may no longer be, its own. */
-    volatile boolean skipHandlers;
+    private volatile boolean skipHandlers;
 
     /** The Java thread was interrupted only to wake it. */
     boolean kicked;
@@ -42,5 +42,20 @@ final class Death {
 
     boolean skipsHandlers(long nowNanos) {
         return skipHandlers || nowNanos - atNanos > Limits.GRACE_NANOS;
+    }
+
+    /** From now on the thread's {@code catch} and {@code finally} blocks do not run. */
+    void skipHandlers() {
+        skipHandlers = true;
+    }
+
+    /** The runtime has caught the error where it must not throw. The thread's next poll or call throws it again. */
+    void postponeError() {
+        thrown = false;
+    }
+
+    /** The next error will be a new one. */
+    void forgetError() {
+        error = null;
     }
 }

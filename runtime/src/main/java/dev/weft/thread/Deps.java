@@ -22,7 +22,7 @@ final class Deps implements Writable {
     private final int size;
 
     /** A cache for {@link Ledger#unsavedOf}: what the ledger knew when it last found every entry unsaved, or 0. */
-    long checkedAt;
+    private long checkedAt;
 
     /** Chooses entries. */
     interface Filter {
@@ -94,6 +94,15 @@ final class Deps implements Writable {
 
     boolean isEmpty() {
         return size == 0;
+    }
+
+    /** Whether every entry was found unsaved at that version of the member's knowledge. */
+    boolean wasCheckedAt(long version) {
+        return checkedAt == version;
+    }
+
+    void markCheckedAt(long version) {
+        checkedAt = version;
     }
 
     int shard(int index) {

@@ -135,7 +135,7 @@ final class Exports {
         if (page.size() == 0) {
             export.cuts.remove(shard);
         }
-        strand.deps = strand.deps.union(Deps.of(shard, cut.stamp));
+        strand.dependOn(Deps.of(shard, cut.stamp));
         return Reply.done(page.toBytes());
     }
 

@@ -73,7 +73,7 @@ final class Fence implements Echo.Cluster {
     void lost(Strand strand, long member, String reason) {
         // The member that called the lost one tells the origin. Of those behind it, only the head does, to be sure.
         Footprint footprint = strand.footprint;
-        if (strand.head || Echo.indexOf(footprint, member) > Echo.indexOf(footprint, site.self)) {
+        if (strand.hasHead() || Echo.indexOf(footprint, member) > Echo.indexOf(footprint, site.self)) {
             kill(strand, reason);
         } else {
             declareDead(strand, reason);
@@ -90,8 +90,7 @@ final class Fence implements Echo.Cluster {
 
     private DeadThread declareDead(Strand strand, String reason) {
         LOG.debug("thread {} failed: {}", strand.id, reason);
-        Death death = new Death(reason, site.loop.nanoTime());
-        strand.death = death;
+        Death death = strand.markDead(reason);
         DeadThread thread = new DeadThread(strand, death, this);
         interrupts.arrived(strand);
         strand.wake();
@@ -166,7 +165,7 @@ final class Fence implements Echo.Cluster {
 
     /** Only the head knows which anchors are current. */
     void checkAnchors(Strand strand) {
-        for (long anchor : strand.anchors) {
+        for (long anchor : strand.locks.anchors()) {
             if (site.isGone(anchor)) {
                 kill(strand, site.view().describeGone(anchor));
             }
@@ -183,7 +182,7 @@ final class Fence implements Echo.Cluster {
         for (Strand strand : List.copyOf(strands.values())) {
             DeadThread thread = ensureDead(strand, reason);
             if (thread != null) {
-                thread.death.skipHandlers = true;
+                thread.death.skipHandlers();
                 dead.reviewSoon(thread);
             }
         }

@@ -25,6 +25,9 @@ public final class Frame {
         void assigningUnseen(Frame frame, long fields);
     }
 
+    /** The set of all fields. */
+    public static final long ALL_FIELDS = -1L;
+
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
@@ -85,7 +88,7 @@ public final class Frame {
     boolean takesSteps;
 
     /** The call has waited for all that it and its object had seen. */
-    public boolean exposed;
+    boolean exposed;
 
     /** It runs a task, lambda or inner object of the body for another thread, and is no call. */
     boolean visiting;
@@ -151,6 +154,18 @@ public final class Frame {
     /** Its code has spent that long joining a logical thread, which counts as an onward call. */
     public void joined(long nanos) {
         onwardNanos += nanos;
+    }
+
+    void calledOnward(long nanos) {
+        onwardNanos += nanos;
+    }
+
+    void queued(long nanos) {
+        lockNanos += nanos;
+    }
+
+    void waited(long nanos) {
+        waitNanos += nanos;
     }
 
     /** How long it has queued for monitors so far. */
@@ -258,7 +273,7 @@ public final class Frame {
 
     /** The fields whose parts its code may have in hand. */
     public long held() {
-        return cell != null && cell.maker == strand ? Saves.ALL : reached | aliased;
+        return cell != null && cell.maker == strand ? ALL_FIELDS : reached | aliased;
     }
 
     /** Its code may start a parallel stream. */
@@ -303,7 +318,7 @@ public final class Frame {
         return (cell != null && cell.holder == strand) || (group != null && group.state == TaskGroup.State.OPEN);
     }
 
-    /** Whether it must stay among {@link Cell#unsettled}. Under the lock. */
+    /** Whether it must stay among {@link FrameSet#unsettled}. Under the lock. */
     boolean isUnsettled() {
         return log != null
                 || unsaved
@@ -323,5 +338,68 @@ public final class Frame {
         written = 0;
         reached = 0;
         filled = 0;
+    }
+
+    /** Begins to log each change that its code makes. Under the lock. The frame is its thread's innermost, and has no unsaved change but those that it owes. */
+    void watch() {
+        if (log == null) {
+            log = new ChangeLog();
+            cell.frames.watched++;
+            cell.frames.list(this);
+            Barrier.arm(Objects.requireNonNull(strand.thread));
+        }
+    }
+
+    /** Under the lock, for the frame's own thread. From now on its marks count again. */
+    void unwatch() {
+        ChangeLog ended = log;
+        if (ended != null) {
+            owed |= ended.isEmpty() ? 0 : touched() | ended.assigned();
+            log = null;
+            cell.frames.watched--;
+            Barrier.disarm(Thread.currentThread());
+        }
+    }
+
+    /** Its thread goes to another object, or to the monitor. Under the lock if it is in an update. */
+    void pause() {
+        if (update != null) {
+            cell.frames.pausedInUpdates++;
+            cell.frames.list(this);
+        }
+        paused = true;
+    }
+
+    /** For the frame's own thread, without the lock. */
+    void unpause() {
+        if (paused && update != null) {
+            try (var _ = strand.site.loop.lock()) {
+                cell.frames.pausedInUpdates--;
+            }
+        }
+        paused = false;
+    }
+
+    /** It takes over the unsaved changes of a frame that has run for it. Under the lock. */
+    void owe(long fields) {
+        owed |= fields;
+        cell.frames.setUnsaved(this, unsaved || owed != 0);
+    }
+
+    /** It is about to return, so the steps of its parallel streams must save for themselves. Under the lock. */
+    void refuseSteps() {
+        takesSteps = false;
+    }
+
+    void markVisiting() {
+        visiting = true;
+    }
+
+    void markExposed() {
+        exposed = true;
+    }
+
+    public boolean isExposed() {
+        return exposed;
     }
 }

@@ -61,12 +61,12 @@ final class Frames {
         boolean mustStay = frame.body != null && app.mustStay(frame.body);
         try (var _ = strand.site.loop.lock()) {
             if (frame.body == cell.body) {
-                cell.mustStay = mustStay;
-                if (mustStay && strand.pins > 0) {
+                cell.setMustStay(mustStay);
+                if (mustStay && strand.locks.held() > 0) {
                     cells.pin(strand, cell);
                 }
                 if (frame.isInHold()) {
-                    cell.heldTouched |= cell.holder == null ? 0 : frame.touched();
+                    cell.addToHold(frame.touched());
                 } else if (strand.death != null && frame.touched() != 0) {
                     rollbacks.stain(strand, cell, frame.touched());
                 }

@@ -67,7 +67,7 @@ final class HeadReports {
 
     /** An interrupt that the tracker cannot place goes to the origin anyway. */
     private boolean isUnreported(Strand strand) {
-        return strand.head && strand.death == null && strand.id.origin() != self && !strand.trail.isNewestHere();
+        return strand.hasHead() && strand.death == null && strand.id.origin() != self && !strand.trail.isNewestHere();
     }
 
     private void setTimers() {
@@ -92,7 +92,7 @@ final class HeadReports {
     /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
     void left(Strand strand) {
         strand.trail.setTimer(null);
-        if (strand.outcall == null || strand.death != null) {
+        if (strand.calls.outcall == null || strand.death != null) {
             retract(strand);
         }
     }

@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.link.Links.Lane;
 import dev.weft.loop.Loop;
-import dev.weft.thread.JavaThreads.Status;
 import dev.weft.thread.Message.HeadStatus;
 import dev.weft.thread.Message.ToHead;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ final class HeadRequests {
     /** A thread that is polled for hours must not fill the members that it has called from. */
     private static final int MOST_KEPT_QUESTIONS = 16;
 
-    private record Question(CompletableFuture<Status> answer, Loop.Timer limit) {}
+    private record Question(CompletableFuture<ThreadStatus> answer, Loop.Timer limit) {}
 
     private final long self;
     private final Loop loop;
@@ -49,26 +48,26 @@ final class HeadRequests {
         this.strands = strands;
     }
 
-    CompletableFuture<Status> ask(Strand strand) {
-        if (strand.head) {
+    CompletableFuture<ThreadStatus> ask(Strand strand) {
+        if (strand.hasHead()) {
             return CompletableFuture.completedFuture(statusOf(strand));
         }
         // The Java thread may not have woken yet to send its interrupt on.
         boolean interrupted = strand.isInterrupted();
         long number = ++lastNumber;
-        HeadStatus unknown = new HeadStatus(number, Thread.State.RUNNABLE, strand.pending != null);
+        HeadStatus unknown = new HeadStatus(number, Thread.State.RUNNABLE, strand.interrupts.hasKept());
         Question question =
                 new Question(new CompletableFuture<>(), loop.schedule(ANSWER_NANOS, () -> answered(unknown)));
         open.put(number, question);
         receive(new ToHead(strand.id, self, number));
-        return question.answer.thenApply(status -> interrupted ? new Status(status.state(), true) : status);
+        return question.answer.thenApply(status -> interrupted ? new ThreadStatus(status.state(), true) : status);
     }
 
     void answered(HeadStatus status) {
         Question question = open.remove(status.question());
         if (question != null) {
             question.limit.cancel();
-            question.answer.complete(new Status(status.state(), status.interrupted()));
+            question.answer.complete(new ThreadStatus(status.state(), status.interrupted()));
         }
     }
 
@@ -77,16 +76,16 @@ final class HeadRequests {
         if (strand == null || strand.death != null) {
             return;
         }
-        if (strand.head) {
+        if (strand.hasHead()) {
             serve(strand, request);
-        } else if (strand.outcall != null) {
+        } else if (strand.calls.outcall != null) {
             Kept waiting = kept.computeIfAbsent(strand, _ -> new Kept());
             if (request.isUnpark()) {
                 waiting.unpark = true;
             } else if (waiting.questions.add(request) && waiting.questions.size() > MOST_KEPT_QUESTIONS) {
                 waiting.questions.removeFirst();
             }
-            messenger.send(strand.outcall.target, Lane.THREADS, request);
+            messenger.send(strand.calls.outcall.target, Lane.THREADS, request);
         }
     }
 
@@ -105,27 +104,27 @@ final class HeadRequests {
         if (request.isUnpark()) {
             Permits.give(Objects.requireNonNull(strand.thread));
         } else {
-            Status status = statusOf(strand);
+            ThreadStatus status = statusOf(strand);
             HeadStatus answer = new HeadStatus(request.question(), status.state(), status.interrupted());
             messenger.send(request.asker(), Lane.THREADS, answer);
         }
     }
 
-    private static Status statusOf(Strand strand) {
-        return new Status(stateOf(strand), strand.isInterrupted());
+    private static ThreadStatus statusOf(Strand strand) {
+        return new ThreadStatus(stateOf(strand), strand.isInterrupted());
     }
 
     /** In one process there would be no waiting for the runtime, and a thread that waits on a socket counts as running. */
     private static Thread.State stateOf(Strand strand) {
-        if (strand.place != Monitor.Place.NONE) {
-            return switch (strand.place) {
+        if (strand.monitors.place != Monitor.Place.NONE) {
+            return switch (strand.monitors.place) {
                 case WAITING -> Thread.State.WAITING;
                 case TIMED_WAITING -> Thread.State.TIMED_WAITING;
                 default -> Thread.State.BLOCKED;
             };
         }
         Thread thread = Objects.requireNonNull(strand.thread);
-        if (strand.isBlocked() || strand.waitsOnSocket || !thread.isAlive() || strand.site.loop.isAwaitedBy(thread)) {
+        if (strand.isBlocked() || strand.waitsOnSocket() || !thread.isAlive() || strand.site.loop.isAwaitedBy(thread)) {
             return Thread.State.RUNNABLE;
         }
         return thread.getState();

@@ -1,8 +1,6 @@
 package dev.weft.thread;
 
-import java.util.Arrays;
 import java.util.Objects;
-import java.util.stream.LongStream;
 
 /** Hands a thread's head to another member, and takes it back. It tells each protocol that follows the head. */
 final class Heads {
@@ -42,22 +40,24 @@ final class Heads {
     }
 
     /** Sends the head to the route's owner, and returns the strand's new innermost outcall. */
-    Strand.Outcall call(Route route, byte[] payload) {
+    Outcall call(Route route, byte[] payload) {
         Strand strand = route.strand;
-        int before = strand.footprint.size();
-        if (!strand.footprint.names(site.self)) {
-            strand.footprint.push(site.self, 0);
-        }
-        Strand.Outcall call = new Strand.Outcall(strand, route.owner, before, route.op == Op.ENTER);
-        strand.outcall = call;
-        strand.deps = ledger.unsavedOf(strand.deps);
+        Outcall call = strand.pushOutcall(route.owner, route.op == Op.ENTER);
+        strand.setDeps(ledger.unsavedOf(strand.deps));
         Baggage baggage = depart(strand);
         int delay = route.delayMillis();
         send(
                 strand,
                 route.owner,
                 new Message.Call(
-                        strand.id, strand.depth, delay, strand.footprint, baggage, route.op, route.ref, payload));
+                        strand.id,
+                        strand.stack.depth(),
+                        delay,
+                        strand.footprint,
+                        baggage,
+                        route.op,
+                        route.ref,
+                        payload));
         return call;
     }
 
@@ -76,38 +76,26 @@ final class Heads {
     }
 
     private Baggage depart(Strand strand) {
-        strand.head = false;
-        strand.inherit();
+        strand.headLeaves();
         interrupts.reports.left(strand);
-        if (strand.pins > 0 || strand.anchors.length > 0) {
-            LongStream others = Arrays.stream(strand.anchors).filter(anchor -> anchor != site.self);
-            strand.anchors = (strand.pins > 0 ? LongStream.concat(others, LongStream.of(site.self)) : others).toArray();
-        }
         int progressMillis = heartbeats.leaving(strand);
         return new Baggage(
                 strand.clearInterrupt(),
                 Permits.take(),
                 strand.loading,
                 progressMillis,
-                strand.contended,
-                strand.raised,
+                strand.monitors.contended,
+                strand.interrupts.raised(),
                 strand.trail.count(),
                 strand.deps,
-                strand.anchors,
-                strand.context);
+                strand.locks.anchors(),
+                strand.calls.context);
     }
 
     /** The head arrives on this member, which has a Java thread for it. */
     void arrive(Strand strand, Baggage baggage, boolean returning) {
         ledger.expect(baggage.deps(), returning);
-        strand.head = true;
-        strand.hurried = returning && !Arrays.equals(strand.raised, baggage.raised());
-        strand.raised = baggage.raised();
-        strand.contended = baggage.contended();
-        strand.deps = baggage.deps();
-        strand.anchors = baggage.anchors();
-        strand.context = baggage.context();
-        strand.loading = baggage.loading();
+        strand.headArrives(baggage, returning);
         heartbeats.arrived(strand, baggage.progressMillis());
         if (baggage.permit()) {
             Permits.give(Objects.requireNonNull(strand.thread));
@@ -125,7 +113,7 @@ final class Heads {
 
     /** Whether the call that has returned is one of the thread's own code, which must wait for all its saves next. */
     private static boolean goesOnToSettle(Strand strand) {
-        Strand.Outcall call = Objects.requireNonNull(strand.outcall);
+        Outcall call = Objects.requireNonNull(strand.calls.outcall);
         return strand.life != null
                 && strand.frame == null
                 && call.outer == null

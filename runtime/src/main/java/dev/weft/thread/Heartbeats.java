@@ -86,7 +86,10 @@ final class Heartbeats {
     /** Returns the progress to send along. */
     int leaving(Strand strand) {
         endStretch(strand);
-        if (strand.life != null && strand.frame == null && strand.outcall != null && strand.outcall.outer == null) {
+        if (strand.life != null
+                && strand.frame == null
+                && strand.calls.outcall != null
+                && strand.calls.outcall.outer == null) {
             strand.progress.restart();
         }
         return strand.progress.countedMillis();
@@ -99,7 +102,7 @@ final class Heartbeats {
     }
 
     private static Activity activity(Strand strand) {
-        boolean inRuntime = strand.isBlocked() ? strand.awaited == null : strand.incoming != null;
+        boolean inRuntime = strand.isBlocked() ? strand.monitors.awaited == null : strand.calls.incoming != null;
         return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }
 
@@ -111,7 +114,7 @@ final class Heartbeats {
         boolean matters = outage == OutageLength.LONG
                 || (!progress.isInApplication() && progress.hasLasted(now, pulse.thawedNanos(now)));
         if (outage != OutageLength.NONE) {
-            progress.unservedShard = shard;
+            progress.waitedFor(shard);
         }
         if (matters) {
             tellOfOutage(strand, shard, outage);
@@ -119,8 +122,7 @@ final class Heartbeats {
     }
 
     private void tellOfOutage(Strand strand, int shard, OutageLength outage) {
-        if (outage.compareTo(strand.progress.toldOfOutage) > 0) {
-            strand.progress.toldOfOutage = outage;
+        if (strand.progress.isNews(outage)) {
             site.send(strand.id.origin(), Links.Lane.URGENT, new Unserved(strand.id, shard, outage));
         }
     }
@@ -154,14 +156,14 @@ final class Heartbeats {
             return;
         }
         long now = site.loop.heldNanos();
-        if (strand.head && isGettingOn(strand, now)) {
+        if (strand.hasHead() && isGettingOn(strand, now)) {
             strand.progress.reportedAt(now);
             report(strand);
         } else if (pulse.isBusy()) {
             headsOf(strand.id.origin());
             // A node that has just taken the shard over may be too slow to run the thread, which would say so itself.
             int shard = strand.progress.unservedShard;
-            if (strand.head && shard >= 0 && strand.progress.hasLasted(now, pulse.thawedNanos(now))) {
+            if (strand.hasHead() && shard >= 0 && strand.progress.hasLasted(now, pulse.thawedNanos(now))) {
                 tellOfOutage(strand, shard, OutageLength.SHORT);
             }
         }
@@ -172,7 +174,7 @@ final class Heartbeats {
 
     private void examineIfUnreported(Strand strand) {
         long now = site.loop.heldNanos();
-        if (strand.head && strand.death == null && strand.progress.isUnreported() && isGettingOn(strand, now)) {
+        if (strand.hasHead() && strand.death == null && strand.progress.isUnreported() && isGettingOn(strand, now)) {
             strand.progress.reportedAt(now);
             report(strand);
         }
@@ -189,7 +191,7 @@ final class Heartbeats {
                     || thread.getState() == Thread.State.WAITING
                     || thread.getState() == Thread.State.TIMED_WAITING;
         }
-        Ref target = strand.latestTarget;
+        Ref target = strand.calls.latestTarget;
         return lasted
                 && !waitsForCluster(strand, now)
                 && !isHeldUp(target == null ? null : cells.get(target), now)
@@ -208,12 +210,13 @@ final class Heartbeats {
 
     /** A thread that waits for another to make or save an object gets on as well as that one does. */
     private static boolean isHeldUp(@Nullable Cell cell, long now) {
-        return cell != null && (cell.repairing || waitsForCluster(cell.maker, now) || waitsForCluster(cell.saver, now));
+        return cell != null
+                && (cell.isRepairing() || waitsForCluster(cell.maker, now) || waitsForCluster(cell.saver, now));
     }
 
     private void report(Strand strand) {
         long origin = strand.id.origin();
-        if (strand.life != null && strand.route == null) {
+        if (strand.life != null && strand.calls.pending == null) {
             return;
         }
         LongArrayList heads = headsOf(origin);

@@ -43,7 +43,7 @@ final class Holds {
             throw e;
         }
         if (strand.holder(ref) != strand.site.self) {
-            strand.remoteHolds = new RemoteHold(calls, ref, strand);
+            RemoteHold.begin(strand, ref);
         }
     }
 
@@ -115,7 +115,7 @@ final class Holds {
     /** Runs an operation for which the strand must hold the monitor. */
     Reply use(Strand strand, Op op, Ref ref, byte[] payload) {
         requireHold(strand, ref);
-        if (op != Op.WAIT || strand.remoteHolds == null) {
+        if (op != Op.WAIT || strand.monitors.remoteHolds == null) {
             return calls.perform(strand, op, ref, payload);
         }
         TaskGroup.State outcome = TaskGroup.State.UNDONE;

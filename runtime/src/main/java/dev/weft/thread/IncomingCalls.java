@@ -25,8 +25,8 @@ final class IncomingCalls {
 
         Incoming(Strand strand, Call call) {
             super(strand, call.op(), call.ref(), call.delayMillis());
-            caller = strand.caller;
-            depthBelow = strand.depth;
+            caller = strand.calls.caller;
+            depthBelow = strand.stack.depth();
         }
 
         @Override
@@ -69,12 +69,15 @@ final class IncomingCalls {
     void returned(long from, Return message) {
         pieces.headArrived(message.thread());
         Strand strand = strands.get(message.thread());
-        if (strand == null || strand.death != null || strand.outcall == null || strand.outcall.target != from) {
+        if (strand == null
+                || strand.death != null
+                || strand.calls.outcall == null
+                || strand.calls.outcall.target != from) {
             return;
         }
-        strand.outcall.reply = message.reply();
-        if (strand.held != null) {
-            site.willUse(strand.held.ref); // its release probably comes next
+        strand.calls.outcall.answer(message.reply());
+        if (strand.monitors.held != null) {
+            site.willUse(strand.monitors.held.ref); // its release probably comes next
         }
         heads.arrive(strand, message.baggage(), true);
     }
@@ -86,10 +89,7 @@ final class IncomingCalls {
             return; // the caller will hear of the same death or eviction
         }
         Strand strand = known != null ? known : strands.create(call.thread(), call.footprint());
-        strand.footprint = call.footprint();
-        strand.incoming = call;
-        strand.caller = from;
-        strand.calledNanos = site.loop.heldNanos();
+        strand.receive(from, call);
         site.willUse(call.ref());
 
         Thread fresh = strand.thread == null ? strands.newThread(strand, () -> visit(strand)) : null;
@@ -103,7 +103,7 @@ final class IncomingCalls {
     private void visit(Strand strand) {
         try {
             while (serve(strand)) {
-                strand.await(() -> strand.incoming != null);
+                strand.await(() -> strand.calls.incoming != null);
             }
         } catch (ThreadFailedError e) {
             abandon(strand);
@@ -112,17 +112,17 @@ final class IncomingCalls {
 
     private void abandon(Strand strand) {
         try (var _ = site.loop.lock()) {
-            strand.incoming = null;
-            strand.thread = null;
+            strand.calls.clearIncoming();
+            strand.detachThread();
         }
     }
 
     /** Runs the incoming call and sends the head back. Returns whether the strand still needs its Java thread. */
     boolean serve(Strand strand) {
-        Call message = Objects.requireNonNull(strand.incoming);
+        Call message = Objects.requireNonNull(strand.calls.incoming);
         Incoming call = new Incoming(strand, message);
-        strand.depth = message.depth();
-        ThreadContext.Attached attached = app.context().attach(strand.context);
+        strand.stack.setDepth(message.depth());
+        ThreadContext.Attached attached = app.context().attach(strand.calls.context);
         Reply reply;
         try {
             byte[] payload = pieces.whole(strand, call.op, message.payload());
@@ -131,8 +131,8 @@ final class IncomingCalls {
         } catch (RuntimeException | Error e) {
             reply = refusal(strand, e);
         } finally {
-            strand.depth = call.depthBelow;
-            strand.context = attached == null ? Reply.EMPTY : attached.detach();
+            strand.stack.setDepth(call.depthBelow);
+            strand.calls.setContext(attached == null ? Reply.EMPTY : attached.detach());
         }
         call.reply = pieces.sendAhead(strand, call.caller, call.op, reply);
         strand.await(call);
@@ -141,9 +141,9 @@ final class IncomingCalls {
 
     private boolean takeUp(Incoming call) {
         Strand strand = call.strand;
-        if (strand.incoming != null) {
-            strand.incoming = null;
-            queueReports.waited(strand.id, call.sinceNanos - strand.calledNanos);
+        if (strand.calls.incoming != null) {
+            strand.calls.clearIncoming();
+            queueReports.waited(strand.id, call.sinceNanos - strand.calls.calledNanos);
         }
         return owners.find(call);
     }
@@ -164,17 +164,17 @@ final class IncomingCalls {
     }
 
     private boolean headLeft(Strand strand) {
-        strand.footprint.leave(site.self, strand.outcall == null ? 0 : strand.outcall.footprint);
-        if (strand.outcall != null) {
+        strand.footprint.leave(site.self, strand.calls.outcall == null ? 0 : strand.calls.outcall.footprint);
+        if (strand.calls.outcall != null) {
             return true;
         }
-        if (strand.pins > 0) {
+        if (strand.locks.held() > 0) {
             joins.watch(strand);
             return true;
         }
         joins.unwatch(strand);
-        strand.thread = null;
-        if (strand.held == null) {
+        strand.detachThread();
+        if (strand.monitors.held == null) {
             strands.remove(strand);
         }
         return false;

@@ -11,7 +11,6 @@ import dev.weft.thread.Message.Redirect;
 import dev.weft.thread.Message.Report;
 import dev.weft.thread.Message.Retract;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -166,7 +165,7 @@ final class Interrupts {
 
     private boolean chaseIfCalling(Interrupt interrupt) {
         Strand strand = strands.get(interrupt.thread());
-        if (strand == null || strand.outcall == null) {
+        if (strand == null || strand.calls.outcall == null) {
             return false;
         }
         chase(strand, interrupt);
@@ -188,29 +187,17 @@ final class Interrupts {
         if (strand == null) {
             return interrupt.thread().origin() == self;
         }
-        if (strand.death == null && strand.head) {
+        if (strand.death == null && strand.hasHead()) {
             raise(strand, interrupt);
         }
-        return strand.death != null || strand.head;
+        return strand.death != null || strand.hasHead();
     }
 
     /** The copy takes the call's own lane, so it cannot overtake the head. */
     private void chase(Strand strand, Interrupt interrupt) {
-        if (strand.pending == null) {
-            strand.pending = new ArrayList<>(1);
+        if (strand.ownInterrupts().keep(interrupt) && strand.calls.outcall != null) {
+            messenger.send(strand.calls.outcall.target, Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
         }
-        if (addIfNew(strand.pending, interrupt) && strand.outcall != null) {
-            messenger.send(strand.outcall.target, Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
-        }
-    }
-
-    private static boolean addIfNew(List<Interrupt> copies, Interrupt interrupt) {
-        for (Interrupt copy : copies) {
-            if (copy.sender() == interrupt.sender() && copy.number() == interrupt.number()) {
-                return false;
-            }
-        }
-        return copies.add(interrupt);
     }
 
     /** The head has come to this member, or the thread has died. */
@@ -218,10 +205,8 @@ final class Interrupts {
         if (strand.death != null) {
             reports.left(strand);
         }
-        List<Interrupt> kept = strand.pending;
-        if (kept != null) {
-            strand.pending = null;
-            kept.forEach(this::endsHere);
+        if (strand.interrupts.hasKept()) {
+            strand.interrupts.takeKept().forEach(this::endsHere);
         }
         forgetOldSearches();
         Searches waiting = searches.isEmpty() ? null : searches.remove(strand.id);
@@ -233,24 +218,12 @@ final class Interrupts {
 
     private void raise(Strand strand, Interrupt interrupt) {
         // This comes before the status, which the thread may act on at once. An interrupt that merges counts too.
-        strand.inherited = strand.inherited.union(interrupt.deps());
-        for (Frame frame = interrupt.deps().isEmpty() ? null : strand.frame; frame != null; frame = frame.outer) {
-            frame.cell.hasHeirs = true;
-        }
-        long[] raised = strand.raised;
-        int at = 0;
-        while (at < raised.length && raised[at] != interrupt.sender()) {
-            at += 2;
-        }
-        if (at == raised.length || raised[at + 1] < interrupt.number()) {
-            raised = Arrays.copyOf(raised, Math.max(raised.length, at + 2));
-            raised[at] = interrupt.sender();
-            raised[at + 1] = interrupt.number();
-            strand.raised = raised;
+        strand.inheritLater(interrupt.deps());
+        if (strand.ownInterrupts().markRaised(interrupt)) {
             strand.raise();
             onRaise.run();
             if (strand.life != null && strand.life.standIn != null) {
-                strand.life.passedOn = send(strand.life.standIn.id, interrupt.deps());
+                strand.life.passingOn(send(strand.life.standIn.id, interrupt.deps()));
             }
         }
     }
@@ -290,7 +263,9 @@ final class Interrupts {
         List<Interrupt> interrupts = earlier == null ? new ArrayList<>(1) : earlier.interrupts;
         // A sender's newest stands for its others, so a thread that is interrupted without end has a short list.
         interrupts.removeIf(kept -> kept.sender() == interrupt.sender() && kept.number() < interrupt.number());
-        addIfNew(interrupts, interrupt);
+        if (interrupts.stream().noneMatch(interrupt::isCopyOf)) {
+            interrupts.add(interrupt);
+        }
         searches.put(interrupt.thread(), new Searches(loop.nanoTime(), interrupts));
     }
 

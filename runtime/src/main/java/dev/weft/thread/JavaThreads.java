@@ -1,7 +1,6 @@
 package dev.weft.thread;
 
 import dev.weft.loop.Loop;
-import dev.weft.loop.VirtualThreads;
 import dev.weft.thread.Message.ToHead;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -12,29 +11,16 @@ import org.jspecify.annotations.Nullable;
  * permit for {@link LockSupport}. Each method works for any Java thread, also in a process that is in no cluster.
  */
 public final class JavaThreads {
-    /** The runtime's own threads are found through their scheduler instead, which costs a call nothing. */
-    private static final ThreadMap<Strand> ORDINARY = new ThreadMap<>();
 
     private JavaThreads() {}
 
-    static void attached(Thread thread, Strand strand) {
-        ORDINARY.put(thread, strand);
-    }
-
-    static @Nullable Strand strandOf(Thread thread) {
-        return VirtualThreads.gateOf(thread) instanceof Strand strand ? strand : ORDINARY.get(thread);
-    }
-
-    /** What one thread can see of another. */
-    public record Status(Thread.State state, boolean interrupted) {}
-
     /** Null if the thread's own methods tell the truth. If the head is on another member, this asks it. */
-    public static @Nullable Status status(Thread thread) {
-        Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
+    public static @Nullable ThreadStatus status(Thread thread) {
+        Strand strand = thread == Thread.currentThread() ? null : Strands.of(thread);
         if (strand == null) {
             return null;
         }
-        CompletableFuture<Status> status;
+        CompletableFuture<ThreadStatus> status;
         try (var _ = strand.site.loop.lock()) {
             if (strand.thread != thread || strand.death != null || !thread.isAlive()) {
                 return null;
@@ -49,14 +35,14 @@ public final class JavaThreads {
      * JDK's method it never fails, and so it waits only briefly for a head that is out of reach.
      */
     public static void interrupt(Thread thread) {
-        Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
+        Strand strand = thread == Thread.currentThread() ? null : Strands.of(thread);
         if (strand == null) {
             thread.interrupt();
             return;
         }
         CompletableFuture<Void> over = new CompletableFuture<>();
         try (var _ = strand.site.loop.lock()) {
-            if (strand.head || strand.outcall == null || strand.thread != thread || strand.death != null) {
+            if (strand.hasHead() || strand.calls.outcall == null || strand.thread != thread || strand.death != null) {
                 thread.interrupt();
                 return;
             }
@@ -70,13 +56,13 @@ public final class JavaThreads {
     }
 
     public static void unpark(Thread thread) {
-        Strand strand = thread == Thread.currentThread() ? null : strandOf(thread);
+        Strand strand = thread == Thread.currentThread() ? null : Strands.of(thread);
         if (strand == null) {
             Permits.give(thread);
             return;
         }
         try (var _ = strand.site.loop.lock()) {
-            if (strand.head || strand.thread != thread || strand.death != null) {
+            if (strand.hasHead() || strand.thread != thread || strand.death != null) {
                 Permits.give(thread);
             } else {
                 Wiring.of(strand).interrupts.requests.receive(ToHead.unpark(strand.id));

@@ -79,7 +79,7 @@ final class Joins {
             watches.put(strand, query);
             var _ = query.reply.whenComplete((_, expelled) -> {
                 watches.remove(strand);
-                if (expelled == null && strand.pins > 0 && strands.get(strand.id) == strand) {
+                if (expelled == null && strand.locks.held() > 0 && strands.get(strand.id) == strand) {
                     strand.kill("it ended or failed while it held a lock on " + site.nameOf(site.self));
                 }
             });

@@ -95,12 +95,12 @@ final class Ledger {
     }
 
     Deps unsavedOf(Deps deps) {
-        if (deps.isEmpty() || deps.checkedAt == fates.version()) {
+        if (deps.isEmpty() || deps.wasCheckedAt(fates.version())) {
             return deps;
         }
         Deps kept = deps.filter(unsaved);
         if (!kept.isEmpty()) {
-            kept.checkedAt = fates.version();
+            kept.markCheckedAt(fates.version());
         }
         return kept;
     }
@@ -124,13 +124,13 @@ final class Ledger {
 
     boolean decided(Strand strand, Deps records, Need need) {
         if (records.isEmpty()) {
-            strand.vigil = null;
+            strand.endSaveWait();
             return true;
         }
         if (strand.vigil == null) {
             long now = site.loop.nanoTime();
             SaveWait vigil = new SaveWait(strand, now, records.size());
-            strand.vigil = vigil;
+            strand.beginSaveWait(vigil);
 
             for (int i = 0; i < records.size(); i++) {
                 int shard = records.shard(i);
@@ -297,7 +297,7 @@ final class Ledger {
                     messages.tell(first.member, shard, first.stamp);
                 }
             } else if (vigil.decided(fate == Fate.LOST)) {
-                vigil.strand.vigil = null;
+                vigil.strand.endSaveWait();
                 vigil.strand.wake();
             }
         }

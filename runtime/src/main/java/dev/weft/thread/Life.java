@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
 import dev.weft.model.ThreadId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A thread from start to end, as its origin sees it; or the end of another process's thread. */
-final class Life implements Threads.Outcome {
+final class Life implements Outcome {
     /** A join from another process, or from this one by ID. */
     record Joiner(long member, long query, boolean wantsResult) {}
 
@@ -25,11 +26,10 @@ final class Life implements Threads.Outcome {
     final @Nullable String name;
     final long startNanos;
 
-    @Nullable
-    List<Joiner> joiners;
+    private List<Joiner> joiners = List.of();
 
     /** Whether the task of a started thread has come to its end. */
-    boolean exited;
+    private boolean exited;
 
     /** The thread that gets this one's interrupts too; see {@link Threads#startStandIn}. */
     @Nullable
@@ -65,6 +65,39 @@ final class Life implements Threads.Outcome {
     /** Whether a started thread's Java thread is still going. */
     boolean runsOn() {
         return !ordinary && !exited;
+    }
+
+    /** A started thread's task has come to its end. The thread may have been reported as failed before. */
+    void exit() {
+        exited = true;
+    }
+
+    void addJoiner(Joiner joiner) {
+        if (joiners.isEmpty()) {
+            joiners = new ArrayList<>(1);
+        }
+        joiners.add(joiner);
+    }
+
+    void removeJoiner(long member, long query) {
+        if (!joiners.isEmpty()) {
+            joiners.removeIf(joiner -> joiner.member == member && joiner.query == query);
+        }
+    }
+
+    List<Joiner> takeJoiners() {
+        List<Joiner> taken = joiners;
+        joiners = List.of();
+        return taken;
+    }
+
+    void setStandIn(@Nullable Strand attempt) {
+        standIn = attempt;
+    }
+
+    /** An interrupt of this thread is on its way to the stand-in. */
+    void passingOn(CompletableFuture<Void> raised) {
+        passedOn = raised;
     }
 
     void end(@Nullable Object result, @Nullable Throwable failure) {

@@ -10,10 +10,8 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Loans {
     /** Writes, or a return, that the primary has not yet taken. */
-    static final class Request {
+    private static final class Request extends LoanedWrite {
         private final long number;
-        private final Cell cell;
         private final boolean giveBack;
-        private final long madeNanos;
-        private final Set<Strand> waiters = new LinkedHashSet<>();
         private int generation;
 
         /** Null deletes the object. */
@@ -57,29 +52,10 @@ final class Loans {
         /** The cell's later writes. They wait their turn, so that a repeat never overtakes them. */
         private @Nullable Request next;
 
-        private long stamp;
-
         private Request(long number, Cell cell, boolean giveBack, long madeNanos) {
-            this.madeNanos = madeNanos;
+            super(cell, madeNanos);
             this.number = number;
-            this.cell = cell;
             this.giveBack = giveBack;
-        }
-
-        /** A step: done once the primary has taken the writes. */
-        boolean isStamped(Strand strand) {
-            if (stamp != 0) {
-                return true;
-            }
-            long waited = strand.site.loop.nanoTime() - madeNanos;
-            strand.waitsFor(cell.shard);
-            if (waited > Limits.PATIENCE_NANOS) {
-                strand.kill(cell.ref + " cannot be saved: too few of its copies take writes");
-                strand.checkAlive();
-            }
-            strand.stall();
-            waiters.add(strand);
-            return false;
         }
     }
 
@@ -204,14 +180,14 @@ final class Loans {
 
     /** Sends the cell's value to the primary, together with any other writes that come before its turn. */
     void write(Cell cell) {
-        Request last = cell.unstamped;
+        Request last = (Request) cell.unstamped;
         if (last != null && last.sentTo == 0) {
             last.value = cell.history;
             return;
         }
         Request request = new Request(++lastRequest, cell, false, site.loop.nanoTime());
         request.value = cell.history;
-        cell.unstamped = request;
+        cell.setUnstamped(request);
         cells.use(cell);
         if (last == null) {
             post(request);
@@ -225,18 +201,18 @@ final class Loans {
         if (!cell.borrowed || strand.death != null) {
             return;
         }
-        Request request;
+        LoanedWrite request;
         try (var _ = site.loop.lock()) {
             request = cell.unstamped;
-            strand.deps = strand.deps.union(cell.seen);
+            strand.dependOn(cell.seen);
         }
         strand.block(() -> {
-            if (cell.discarded) {
+            if (cell.isDiscarded()) {
                 strand.kill("the service of " + cell.ref + " was broken off as it left");
             }
             strand.checkAlive();
             if (request != null && request.isStamped(strand)) {
-                strand.deps = strand.deps.union(Deps.of(cell.shard, request.stamp));
+                strand.dependOn(Deps.of(cell.shard, request.stamp));
             }
             return request == null || request.stamp != 0;
         });
@@ -292,15 +268,15 @@ final class Loans {
             return;
         }
         requests.remove(answer.request());
-        request.stamp = answer.stamp();
+        request.stamped(answer.stamp());
         if (request.giveBack) {
             return;
         }
         Cell cell = request.cell;
         causality.saw(cell, request.stamp);
-        request.waiters.forEach(Strand::wake);
+        request.wakeWaiters();
         if (request.next == null) {
-            cell.unstamped = null;
+            cell.setUnstamped(null);
         } else {
             post(request.next);
         }

@@ -161,6 +161,10 @@ sealed interface Message extends Writable {
             return new Interrupt(thread, sender, number, deps, next);
         }
 
+        boolean isCopyOf(Interrupt other) {
+            return sender == other.sender && number == other.number;
+        }
+
         @Override
         public void write(Out out) {
             thread.write(out.u8(2));

@@ -57,8 +57,7 @@ final class Meters {
 
     /** The frame has begun, or has taken its own object's monitor. For its own thread, without the lock. */
     static void entered(Frame frame) {
-        frame.lockNanos += frame.strand.queuedNanos;
-        frame.strand.queuedNanos = 0;
+        frame.queued(frame.strand.monitors.takeQueuedNanos());
     }
 
     /** An operation that the frame asked for at that time is over. For its own thread, without the lock. */
@@ -66,16 +65,16 @@ final class Meters {
         if (frame != null) {
             long nanos = site.loop.nanoTime() - sinceNanos;
             switch (op) {
-                case ENTER -> frame.lockNanos += nanos;
-                case WAIT -> frame.waitNanos += nanos;
-                default -> frame.onwardNanos += nanos;
+                case ENTER -> frame.queued(nanos);
+                case WAIT -> frame.waited(nanos);
+                default -> frame.calledOnward(nanos);
             }
         }
     }
 
     /** An operation that arrived at that time has ended here, and has released. It has a frame if it was a call. */
     void served(Strand strand, @Nullable Frame frame, long sinceNanos) {
-        strand.queuedNanos = 0;
+        strand.monitors.takeQueuedNanos();
         if (frame == null) {
             return;
         }
@@ -91,7 +90,7 @@ final class Meters {
                     sinceNanos,
                     now,
                     frame.onwardNanos,
-                    frame.lockNanos,
+                    frame.lockNanos(),
                     frame.waitNanos);
         }
         if (--untilSample == 0) {
@@ -103,20 +102,19 @@ final class Meters {
 
     /** The strand joins a monitor's queue or its waiters. */
     void awaits(Strand strand) {
-        strand.awaitingSinceNanos = site.loop.heldNanos();
+        strand.monitors.startClock(site.loop.heldNanos());
     }
 
     /** The strand found the monitor held. */
     void contends(Strand strand, Cell cell) {
         awaits(strand);
         lockWaits++;
-        contended.add(cell.ref, strand.awaitingSinceNanos);
+        contended.add(cell.ref, strand.monitors.awaitingSinceNanos);
     }
 
     void dequeued(Strand strand) {
-        long nanos = site.loop.heldNanos() - strand.awaitingSinceNanos;
+        long nanos = strand.monitors.stopClock(site.loop.heldNanos());
         queueTimes.add(nanos);
-        strand.queuedNanos = nanos;
         queueReports.waited(strand.id, nanos);
     }
 

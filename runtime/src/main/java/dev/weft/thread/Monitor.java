@@ -46,10 +46,53 @@ abstract class Monitor {
     /** This hold's fencing token, or 0 if nobody has asked. */
     long token;
 
+    /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
+    long heldTouched;
+
+    /** The hold is being undone, so nothing of it may be saved. */
+    boolean holdIsVoid;
+
+    /** Null until a call without the monitor changes the object during this hold. */
+    volatile @Nullable SharedHold sharedHold;
+
     private @Nullable Strand firstQueued;
     private @Nullable Strand firstWaiter;
     private int queueLength;
     private int waiterCount;
+
+    final void giveToken(long fencingToken) {
+        token = fencingToken;
+    }
+
+    /** A frame of the holder or of one of its tasks ends, with these marks. */
+    final void addToHold(long marks) {
+        heldTouched |= holder == null ? 0 : marks;
+    }
+
+    /** All that the hold has changed so far is saved. */
+    final void holdSaved() {
+        heldTouched = 0;
+    }
+
+    /** That thread begins to undo a hold, which is its own unless it constructs the object. */
+    final void beginUndoingHold(Strand saver) {
+        holdIsVoid = holder == saver;
+    }
+
+    /** The holder's changes are undone, and it goes on holding. */
+    final void holdUndone() {
+        heldTouched = 0;
+        sharedHold = null;
+        holdIsVoid = false;
+    }
+
+    /** A call without the monitor is about to change the object. Null if nobody holds the monitor. */
+    final @Nullable SharedHold shareHold() {
+        if (sharedHold == null && holder != null) {
+            sharedHold = new SharedHold();
+        }
+        return sharedHold;
+    }
 
     final @Nullable Strand firstQueued() {
         return firstQueued;
@@ -83,14 +126,14 @@ abstract class Monitor {
 
     /** Takes the strand out of its line here, if it is in one, and puts it at the end of the line for that place. */
     final void move(Strand strand, Place to) {
-        if (strand.place.isWaiting()) {
+        if (strand.monitors.place.isWaiting()) {
             firstWaiter = without(firstWaiter, strand);
             waiterCount--;
-        } else if (strand.place != Place.NONE) {
+        } else if (strand.monitors.place != Place.NONE) {
             firstQueued = without(firstQueued, strand);
             queueLength--;
         }
-        strand.place = to;
+        strand.monitors.place = to;
         if (to.isWaiting()) {
             firstWaiter = with(firstWaiter, strand);
             waiterCount++;
@@ -102,27 +145,27 @@ abstract class Monitor {
 
     private static Strand with(@Nullable Strand first, Strand last) {
         Strand behind = first == null ? last : first;
-        Strand ahead = first == null ? last : Objects.requireNonNull(first.aheadInLine);
-        last.aheadInLine = ahead;
-        last.behindInLine = behind;
-        ahead.behindInLine = last;
-        behind.aheadInLine = last;
+        Strand ahead = first == null ? last : Objects.requireNonNull(first.monitors.aheadInLine);
+        last.monitors.aheadInLine = ahead;
+        last.monitors.behindInLine = behind;
+        ahead.monitors.behindInLine = last;
+        behind.monitors.aheadInLine = last;
         return behind;
     }
 
     private static @Nullable Strand without(@Nullable Strand first, Strand strand) {
-        Strand ahead = Objects.requireNonNull(strand.aheadInLine);
-        Strand behind = Objects.requireNonNull(strand.behindInLine);
-        ahead.behindInLine = behind;
-        behind.aheadInLine = ahead;
-        strand.aheadInLine = null;
-        strand.behindInLine = null;
+        Strand ahead = Objects.requireNonNull(strand.monitors.aheadInLine);
+        Strand behind = Objects.requireNonNull(strand.monitors.behindInLine);
+        ahead.monitors.behindInLine = behind;
+        behind.monitors.aheadInLine = ahead;
+        strand.monitors.aheadInLine = null;
+        strand.monitors.behindInLine = null;
         return behind == strand ? null : first == strand ? behind : first;
     }
 
     private static List<Strand> list(@Nullable Strand first, int count) {
         List<Strand> strands = new ArrayList<>(count);
-        for (Strand next = first; next != null && strands.size() < count; next = next.behindInLine) {
+        for (Strand next = first; next != null && strands.size() < count; next = next.monitors.behindInLine) {
             strands.add(next);
         }
         return strands;

@@ -84,9 +84,8 @@ final class Monitors {
                 return false;
             }
             grant(strand, cell);
-        } else if (cell.holder != strand && strand.awaited == null) {
-            strand.awaited = cell;
-            cell.move(strand, Place.QUEUED);
+        } else if (cell.holder != strand && strand.monitors.awaited == null) {
+            cell.putInLine(strand, Place.QUEUED);
             meters.contends(strand, cell);
         }
         return cell.holder == strand;
@@ -157,9 +156,8 @@ final class Monitors {
                 begun = true;
                 Causality.part(strand, cell);
                 free(strand, cell);
-                cell.move(strand, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
+                cell.putInLine(strand, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
                 meters.awaits(strand);
-                strand.awaited = cell;
                 if (nanos > 0) {
                     timer = site.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
                         timedOut = true;
@@ -167,12 +165,12 @@ final class Monitors {
                     });
                 }
             }
-            if (strand.place.isWaiting()) {
+            if (strand.monitors.place.isWaiting()) {
                 interrupted = strand.isInterrupted();
                 if (!interrupted && !timedOut) {
                     return false;
                 }
-                leaveLine(strand);
+                strand.leaveLine();
             }
             if (!take(strand, cell) || !causality.meet(strand, cell)) {
                 return false;
@@ -197,15 +195,15 @@ final class Monitors {
             return; // the block's code is not in this object
         }
         strand.block(() -> {
-            if (!cell.discarded && site.expelled() == null && take(strand, cell)) {
+            if (!cell.isDiscarded() && site.expelled() == null && take(strand, cell)) {
                 regained.put(strand, cell);
                 return true;
             }
-            if (!cell.discarded && !strand.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {
+            if (!cell.isDiscarded() && !strand.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {
                 return false;
             }
             withdraw(strand, cell);
-            death.skipHandlers = true;
+            death.skipHandlers();
             return true;
         });
     }
@@ -218,11 +216,11 @@ final class Monitors {
 
     /** Takes a strand that has failed out of line. It has run no code under this hold, so it may give that up at once. */
     private void withdraw(Strand strand, Cell cell) {
-        boolean notified = strand.place == Place.NOTIFIED || (cell.holder == strand && cell.holderNotified);
+        boolean notified = strand.monitors.place == Place.NOTIFIED || (cell.holder == strand && cell.holderNotified);
         if (cell.holder == strand) {
             free(strand, cell);
         }
-        leaveLine(strand);
+        strand.leaveLine();
         if (notified) {
             signal(cell, false);
         }
@@ -231,7 +229,7 @@ final class Monitors {
     /** Moves one waiter, or all, to the queue. A step that is always done. */
     boolean signal(Cell cell, boolean all) {
         for (Strand waiter = cell.firstWaiter(); waiter != null; waiter = cell.firstWaiter()) {
-            cell.move(waiter, Place.NOTIFIED);
+            cell.putInLine(waiter, Place.NOTIFIED);
             if (cell.holder == null) {
                 grant(waiter, cell);
             } else {
@@ -248,7 +246,7 @@ final class Monitors {
     long token(Strand strand, Cell cell) {
         strand.await(() -> {
             if (cell.token == 0) {
-                cell.token = Stamp.of(cell.term, ++tokens);
+                cell.giveToken(Stamp.of(cell.term, ++tokens));
             }
             return true;
         });
@@ -257,26 +255,9 @@ final class Monitors {
 
     /** Passes the monitor to the next in line. */
     void free(Strand strand, Cell cell) {
-        unlink(strand, cell);
-        cell.heldTouched = 0;
-        cell.holderNotified = false;
-        cell.token = 0;
-        cell.holdIsVoid = false;
-        if (cell.sharedHold != null) {
-            cell.sharedHold = null;
-        }
-        if (cell.maker == null) {
-            TaskGroup.end(cell, strand.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);
-        }
-        cell.wakeSleepers();
-        if (cell.holderQueued && strand.contended > 0) {
-            strand.contended--;
-        }
-        Strand next = cell.firstQueued();
-        cell.holderQueued = cell.queueLength() > 1;
+        Strand next = cell.endHold(strand);
         if (next != null) {
             meters.dequeued(next);
-            next.contended += cell.holderQueued ? 1 : 0;
             grant(next, cell);
         }
         cells.leave(cell);
@@ -284,43 +265,12 @@ final class Monitors {
 
     /** Moves a dead strand's hold, with its unsaved writes, to the thread that will undo them. */
     void transfer(Strand from, Strand to, Cell cell) {
-        unlink(from, cell);
-        link(to, cell);
-        cell.holdIsVoid = true;
+        cell.transferHold(from, to);
     }
 
     private void grant(Strand strand, Cell cell) {
         cells.use(cell);
-        link(strand, cell);
-        cell.holderNotified = strand.place == Place.NOTIFIED;
-        leaveLine(strand);
+        cell.beginHold(strand);
         strand.wake();
-    }
-
-    private static void leaveLine(Strand strand) {
-        if (strand.awaited != null) {
-            strand.awaited.move(strand, Place.NONE);
-            strand.awaited = null;
-        }
-    }
-
-    private static void link(Strand strand, Cell cell) {
-        cell.holder = strand;
-        cell.heldBelow = strand.held;
-        strand.held = cell;
-    }
-
-    private static void unlink(Strand strand, Cell cell) {
-        if (strand.held == cell) {
-            strand.held = cell.heldBelow;
-        } else {
-            Cell above = Objects.requireNonNull(strand.held);
-            while (above.heldBelow != cell) {
-                above = Objects.requireNonNull(above.heldBelow);
-            }
-            above.heldBelow = cell.heldBelow;
-        }
-        cell.holder = null;
-        cell.heldBelow = null;
     }
 }

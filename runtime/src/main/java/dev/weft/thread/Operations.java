@@ -58,7 +58,7 @@ final class Operations {
         try {
             return switch (op) {
                 case INVOKE_EXISTING -> Reply.done(invoke(strand, cell, route, payload));
-                case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, route, RemoteHold.Request.read(payload)));
+                case INVOKE_IN_HOLD -> Reply.done(invokeInHold(strand, cell, route, TaskCalls.Request.read(payload)));
                 case ENTER -> {
                     entries.lock(strand, cell);
                     yield Reply.DONE;
@@ -115,7 +115,7 @@ final class Operations {
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */
-    private byte[] invokeInHold(Strand strand, Cell cell, Route route, RemoteHold.Request request) {
+    private byte[] invokeInHold(Strand strand, Cell cell, Route route, TaskCalls.Request request) {
         List<TaskGroup> groups;
         try (var _ = site.loop.lock()) {
             groups = request.groups(cell, strands, undoing);
@@ -140,7 +140,7 @@ final class Operations {
         try {
             long deadline = site.loop.nanoTime() + DELETE_WAIT_NANOS;
             strand.await(() -> {
-                if (cell.maker == null && cell.saver == null && isAlone(strand, cell)) {
+                if (cell.maker == null && cell.saver == null && cell.frames.areAllOf(strand) && !cell.hasWaiters()) {
                     cell.beginMaking(strand, Cell.Making.DELETING);
                     return true;
                 }
@@ -162,14 +162,5 @@ final class Operations {
                 monitors.exit(strand, cell);
             }
         }
-    }
-
-    private static boolean isAlone(Strand strand, Cell cell) {
-        for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-            if (frame.strand != strand) {
-                return false;
-            }
-        }
-        return !cell.hasWaiters();
     }
 }

@@ -27,7 +27,7 @@ final class Origin {
     private final Meters meters;
     private final Obituaries obituaries = new Obituaries();
     private final List<Strand> ordinary = new ArrayList<>();
-    private @Nullable Function<Threads.Outcome, byte[]> encoder;
+    private @Nullable Function<Outcome, byte[]> encoder;
     private long lastNumber;
     private int live;
     private int notBegun;
@@ -47,12 +47,12 @@ final class Origin {
     /** Makes the calling Java thread a logical thread. It may be one already: some pools wipe thread-locals between tasks. */
     Strand attach() {
         Thread thread = Thread.currentThread();
-        Strand known = JavaThreads.strandOf(thread);
+        Strand known = Strands.of(thread);
         if (known != null && known.site == site && known.death == null) {
             return known;
         }
         Strand strand = create(true, thread.getName());
-        strand.thread = thread;
+        strand.attachThread(thread);
         ordinary.add(strand);
         return strand;
     }
@@ -71,28 +71,24 @@ final class Origin {
     }
 
     /** If the starter asked before this member had joined, the thread's first call counts that wait as its own. */
-    Life start(
-            @Nullable String name,
-            Callable<?> task,
-            Function<Threads.Outcome, byte[]> outcomeEncoder,
-            long askedNanos) {
+    Life start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder, long askedNanos) {
         encoder = outcomeEncoder;
         admission.started();
         Strand started = spawn(name, strand -> task);
-        started.waitedMillis = (int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI);
+        started.calls.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
         return Objects.requireNonNull(started.life);
     }
 
     /** See {@link Threads#startStandIn}. */
-    Life startStandIn(Strand caller, String name, Callable<?> task, Function<Threads.Outcome, byte[]> outcomeEncoder) {
+    Life startStandIn(Strand caller, String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder) {
         caller.checkAlive();
         Life life = start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, joinedNanos);
-        Objects.requireNonNull(caller.life).standIn = strands.get(life.thread());
+        Objects.requireNonNull(caller.life).setStandIn(strands.get(life.thread()));
         return life;
     }
 
     static boolean wasInterrupted(Strand strand) {
-        return strand.raised.length > 0;
+        return strand.interrupts.anyRaised();
     }
 
     /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */
@@ -123,8 +119,7 @@ final class Origin {
 
     private Strand create(boolean isOrdinary, @Nullable String name) {
         Strand strand = strands.create(new ThreadId(site.self, ++lastNumber), new Footprint(1));
-        strand.life = new Life(strand.id, isOrdinary, name, site.loop.heldNanos());
-        strand.head = true;
+        strand.beginHere(new Life(strand.id, isOrdinary, name, site.loop.heldNanos()));
 
         return strand;
     }
@@ -160,8 +155,8 @@ final class Origin {
         try (var _ = site.loop.lock()) {
             live--;
             Life life = Objects.requireNonNull(strand.life);
-            life.exited = true;
-            strand.thread = null;
+            life.exit();
+            strand.detachThread();
             if (strand.death == null) {
                 strands.remove(strand);
                 cells.unpinAll(strand);
@@ -195,10 +190,7 @@ final class Origin {
         meters.ended(life);
         obituaries.add(life);
         life.dismissStandIn();
-        if (life.joiners != null) {
-            life.joiners.forEach(joiner -> answer(joiner, life));
-            life.joiners = null;
-        }
+        life.takeJoiners().forEach(joiner -> answer(joiner, life));
     }
 
     /** Null if the thread is not remembered. */
@@ -222,10 +214,7 @@ final class Origin {
         } else if (life.isDone()) {
             answer(joiner, life);
         } else {
-            if (life.joiners == null) {
-                life.joiners = new ArrayList<>(1);
-            }
-            life.joiners.add(joiner);
+            life.addJoiner(joiner);
         }
     }
 
@@ -235,13 +224,13 @@ final class Origin {
 
     void unjoin(long from, Unjoin unjoin) {
         Strand strand = strands.get(unjoin.thread());
-        if (strand != null && strand.life != null && strand.life.joiners != null) {
-            strand.life.joiners.removeIf(joiner -> joiner.member() == from && joiner.query() == unjoin.query());
+        if (strand != null && strand.life != null) {
+            strand.life.removeJoiner(from, unjoin.query());
         }
     }
 
     private void answer(Life.Joiner joiner, Life life) {
-        Function<Threads.Outcome, byte[]> encode = encoder;
+        Function<Outcome, byte[]> encode = encoder;
         if (life.thrown() instanceof ThreadFailedError failure) {
             site.send(
                     joiner.member(),
@@ -258,7 +247,7 @@ final class Origin {
         }
     }
 
-    private static Reply encode(Function<Threads.Outcome, byte[]> encode, Life life) {
+    private static Reply encode(Function<Outcome, byte[]> encode, Life life) {
         try {
             return Reply.done(encode.apply(life));
         } catch (RuntimeException | Error e) {

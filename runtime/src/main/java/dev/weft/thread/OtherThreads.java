@@ -4,7 +4,6 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.Threads.Outcome;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;

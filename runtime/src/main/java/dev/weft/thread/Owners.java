@@ -55,7 +55,7 @@ final class Owners {
             }
             Cell found = cells.get(shard, ref);
             if (found != null) {
-                return found.discarded || (holder == 0 && givesWay(route, found)) ? 0 : use(route, found);
+                return found.isDiscarded() || (holder == 0 && givesWay(route, found)) ? 0 : use(route, found);
             }
         }
         if (site.serves(shard)) {

@@ -155,7 +155,7 @@ final class Pieces {
             if (strand.death != null) {
                 messenger.send(to, Lane.THREADS, new Piece(strand.id, true, Reply.EMPTY));
             }
-            return strand.death != null || !strand.head || strands.get(strand.id) != strand;
+            return strand.death != null || !strand.hasHead() || strands.get(strand.id) != strand;
         });
         boolean gone = isGone.test(to);
         if (gone) {

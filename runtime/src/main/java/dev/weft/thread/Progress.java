@@ -37,7 +37,7 @@ final class Progress {
     private long stalledUntilNanos;
 
     /** The longest outage that the origin has been told of since it was last told of progress. */
-    OutageLength toldOfOutage = OutageLength.NONE;
+    private OutageLength toldOfOutage = OutageLength.NONE;
 
     /** A shard that was out of service when the head waited for it in the present stretch, or -1. */
     int unservedShard = -1;
@@ -114,5 +114,19 @@ final class Progress {
 
     boolean isStalled(long now) {
         return stalledUntilNanos - now > 0;
+    }
+
+    /** The head waits for a shard that is out of service. */
+    void waitedFor(int shard) {
+        unservedShard = shard;
+    }
+
+    /** Whether the origin has yet to hear of so long an outage. If so, the caller must tell it. */
+    boolean isNews(OutageLength outage) {
+        if (outage.compareTo(toldOfOutage) <= 0) {
+            return false;
+        }
+        toldOfOutage = outage;
+        return true;
     }
 }

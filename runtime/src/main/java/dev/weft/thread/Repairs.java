@@ -17,17 +17,17 @@ final class Repairs {
     /** If the cell has seen a lost record: fails the threads that saw it too, and undoes the void versions. */
     void repair(Cell cell) {
         if (cell.lent.any(ledger.lost)) {
-            cell.seen = cell.seen.union(cell.lent);
-            cell.lent = cell.lent.filter((shard, stamp) -> !ledger.lost.keeps(shard, stamp));
+            cell.see(cell.lent);
+            cell.setLent(cell.lent.filter((shard, stamp) -> !ledger.lost.keeps(shard, stamp)));
         }
-        if (cell.repairing || !cell.seen.any(ledger.lost)) {
+        if (cell.isRepairing() || !cell.seen.any(ledger.lost)) {
             return;
         }
-        cell.repairing = true;
+        cell.beginRepair();
         cells.use(cell);
         for (Strand occupant : cell.occupants()) {
             if (occupant.activeIn == cell) {
-                occupant.deps = occupant.deps.union(cell.seen);
+                occupant.dependOn(cell.seen);
             }
             causality.killIfVoid(occupant);
         }
@@ -39,12 +39,12 @@ final class Repairs {
                 cells.discard(cell, "a write to " + cell.ref + " was lost when the node of its shard failed");
             }
             if (cell.history != null) {
-                cell.history = cell.history.without(ledger.lost);
+                cell.setHistory(cell.history.without(ledger.lost));
             }
         };
-        rollbacks.undo(cell, () -> Saves.ALL, dropVoidVersions, _ -> {
-            cell.seen = cell.seen.beyond(undone[0]);
-            cell.repairing = false;
+        rollbacks.undo(cell, () -> Frame.ALL_FIELDS, dropVoidVersions, _ -> {
+            cell.setSeen(cell.seen.beyond(undone[0]));
+            cell.endRepair();
             cell.wakeSleepers();
             cells.leave(cell);
         });

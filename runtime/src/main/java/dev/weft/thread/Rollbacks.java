@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,17 @@ import java.util.function.LongSupplier;
  * takes over the dead thread's hold, so nobody gets the monitor before the state is back.
  */
 final class Rollbacks {
+    /** Fields that a dead thread may have changed without the monitor. */
+    private record Stain(Cell cell, long fields) {}
+
     private final Site site;
     private final Cells cells;
     private final Monitors monitors;
     final Undoing undoing;
     private final Origin origin;
 
-    private final Map<Cell, List<Cell.Stain>> toWipe = new LinkedHashMap<>();
+    private final Map<Strand, List<Stain>> stains = new HashMap<>();
+    private final Map<Cell, List<Stain>> toWipe = new LinkedHashMap<>();
 
     Rollbacks(Site site, Cells cells, Monitors monitors, Undoing undoing, Origin origin) {
         this.site = site;
@@ -35,10 +40,7 @@ final class Rollbacks {
     void stain(Strand strand, Cell cell, long fields) {
 
         cells.use(cell);
-        if (strand.stains == null) {
-            strand.stains = new ArrayList<>();
-        }
-        strand.stains.add(new Cell.Stain(cell, fields));
+        stains.computeIfAbsent(strand, _ -> new ArrayList<>()).add(new Stain(cell, fields));
     }
 
     /** The dead strand has left all shared calls and monitors here. */
@@ -51,20 +53,20 @@ final class Rollbacks {
 
     /** Whether {@link #fenced} has anything to do for the stopped strand. */
     boolean awaitsFence(Strand strand) {
-        return strand.held != null || strand.stains != null || strand.pinned != null;
+        return strand.monitors.held != null || stains.containsKey(strand) || strand.locks.hasPinned();
     }
 
     /** No part of the dead strand can run anywhere. May be called again. */
     void fenced(Strand strand) {
         cells.unpinAll(strand);
-        while (strand.held != null) {
-            freeMonitor(strand, strand.held);
+        while (strand.monitors.held != null) {
+            freeMonitor(strand, strand.monitors.held);
         }
-        if (strand.stains != null) {
-            for (Cell.Stain stain : strand.stains) {
+        List<Stain> left = stains.remove(strand);
+        if (left != null) {
+            for (Stain stain : left) {
                 toWipe.computeIfAbsent(stain.cell(), _ -> new ArrayList<>()).add(stain);
             }
-            strand.stains = null;
         }
     }
 
@@ -74,24 +76,30 @@ final class Rollbacks {
         toWipe.clear();
     }
 
-    private void wipe(Cell cell, List<Cell.Stain> stains) {
-        long fields = stains.stream().mapToLong(Cell.Stain::fields).reduce(0, (a, b) -> a | b);
+    private void wipe(Cell cell, List<Stain> inCell) {
+        long fields = inCell.stream().mapToLong(Stain::fields).reduce(0, (a, b) -> a | b);
         Runnable forget = () -> {
-            for (int i = 0; i < stains.size(); i++) {
+            for (int i = 0; i < inCell.size(); i++) {
                 cells.leave(cell);
             }
         };
         if (needsUndoing(cell, fields)) {
             // No monitor kept living threads out of a stained field, and putting it back would undo their writes too.
-            undo(cell, () -> fields & ~cell.ofLiving(site, null, Frame::touched), () -> {}, _ -> forget.run());
+            undo(cell, () -> fields & ~marksOfLiving(cell), () -> {}, _ -> forget.run());
         } else {
             forget.run();
         }
     }
 
+    private long marksOfLiving(Cell cell) {
+        try (var _ = site.loop.lock()) {
+            return cell.frames.marksOfLiving();
+        }
+    }
+
     private void freeMonitor(Strand strand, Cell cell) {
         undoing.voiding(cell);
-        if (needsUndoing(cell, cell.tasks == null ? cell.heldTouched : Saves.ALL)) {
+        if (needsUndoing(cell, cell.tasks == null ? cell.heldTouched : Frame.ALL_FIELDS)) {
             Strand janitor = undo(cell, () -> cell.heldTouched, () -> {}, holder -> {
                 if (holder.death == null) { // otherwise it is fenced in its turn
                     passOn(holder, cell);
@@ -111,7 +119,7 @@ final class Rollbacks {
     }
 
     private boolean needsUndoing(Cell cell, long fields) {
-        return fields != 0 && !cell.discarded && site.expelled() == null;
+        return fields != 0 && !cell.isDiscarded() && site.expelled() == null;
     }
 
     /**

@@ -4,16 +4,9 @@ import dev.weft.model.Ref;
 import org.jspecify.annotations.Nullable;
 
 /** One operation on this member, and how far its search for the owner has come; see {@link Owners}. */
-class Route {
+class Route extends PendingCall {
     final Strand strand;
     final Op op;
-    final Ref ref;
-
-    /** When the search began, here or on another member. */
-    final long sinceNanos;
-
-    /** The operation on this member that this one is part of. */
-    final @Nullable Route outer;
 
     /** 0 until it has been found. */
     long owner;
@@ -39,13 +32,15 @@ class Route {
 
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
     Route(Strand strand, Op op, Ref ref, int delayMillis) {
-        this.sinceNanos = strand.site.loop.nanoTime() - delayMillis * Limits.MILLI;
+        super(strand.calls, ref, strand.site.loop.nanoTime() - delayMillis * Limits.MILLI);
         this.delayed = delayMillis > 0;
         this.strand = strand;
         this.op = op;
-        this.ref = ref;
-        this.outer = strand.route;
-        strand.latestTarget = ref;
+    }
+
+    @Override
+    public final long owner() {
+        return owner;
     }
 
     final boolean isHere() {

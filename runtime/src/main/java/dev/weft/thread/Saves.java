@@ -3,7 +3,6 @@ package dev.weft.thread;
 import dev.weft.model.StateEdit;
 import dev.weft.wire.Bytes;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Causality} waits for it. The rule is in {@code docs/internals/unlocked-writes.md}.
  */
 final class Saves {
-    static final long ALL = -1L;
 
     /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
     private static final int LARGE_BYTES = 16 * 1024;
@@ -69,7 +67,7 @@ final class Saves {
             byte[] state = whole(saver, cell);
             if (cell.tasks != null) {
                 try (var _ = site.loop.lock()) {
-                    cover(cell, cell.unsettled());
+                    cell.frames.cover(cell.frames.unsettled());
                     TaskGroup.end(cell, TaskGroup.State.RELEASED);
                 }
             }
@@ -101,10 +99,7 @@ final class Saves {
             app.deleted(cell.body);
         }
         try (var _ = site.loop.lock()) {
-            cell.body = null;
-            cell.heldTouched = 0;
-            cell.mustStay = false;
-            TaskGroup.end(cell, TaskGroup.State.RELEASED);
+            cell.deleted();
         }
         return existed;
     }
@@ -117,51 +112,21 @@ final class Saves {
         boolean isMidway = last != null && !Updates.of(cell).isEmpty();
         if (last != null && isMidway) {
             Updates.requireReadable(cell);
-            Updates.requireWhole(cell, app.compare(body, last), ALL);
+            Updates.requireWhole(cell, app.compare(body, last), Frame.ALL_FIELDS);
         }
-        cell.edit = last == null || isMidway ? null : app.edit(body, last);
+        cell.setEdit(last == null || isMidway ? null : app.edit(body, last));
         byte[] state = last != null && cell.edit != null ? last : app.save(body);
-        if (cell.watched > 0 || cell.unsavedFrames > 0 || (saver.frame != null && saver.frame.owed != 0)) {
+        if (cell.frames.anyWatchedOrUnsaved() || (saver.frame != null && saver.frame.owed != 0)) {
             try (var _ = site.loop.lock()) {
-                cover(cell, cell.unsettled());
+                cell.frames.cover(cell.frames.unsettled());
             }
         }
         return state;
     }
 
-    /** The snapshot has all that these frames have changed. They answer for it until it is written. Under the lock. */
-    static void cover(Cell cell, List<Frame> frames) {
-        cell.covering = true;
-        for (Frame frame : frames) {
-            if (!cell.hasFrame(frame)) {
-                continue; // it had nothing unsaved, and has left
-            }
-            ChangeLog log = frame.log;
-            boolean clean = log != null ? log.isEmpty() : frame.paused && !frame.unsaved;
-            frame.saving |= frame.owed | (clean ? 0 : frame.touched()) | (log == null ? 0 : log.assigned());
-            frame.owed = 0;
-            if (frame.saving != 0) {
-                cell.list(frame);
-            }
-            if (log != null) {
-                log.clear();
-            }
-            if (frame.paused || log != null) {
-                cell.setUnsaved(frame, false);
-            }
-        }
-    }
-
     private void uncover(Cell cell, boolean written) {
         try (var _ = site.loop.lock()) {
-            cell.covering = false;
-            for (Frame frame : cell.unsettled()) {
-                if (!written && frame.saving != 0) {
-                    frame.owed |= frame.saving;
-                    cell.setUnsaved(frame, true);
-                }
-                frame.saving = 0;
-            }
+            cell.frames.uncover(written);
         }
     }
 
@@ -190,11 +155,11 @@ final class Saves {
             }
             written = true;
             if (kind == release && cell.holder == strand) {
-                cell.heldTouched = 0; // before the next saver looks, or it would leave these fields to this release
+                cell.holdSaved(); // before the next saver looks, or it would leave these fields to this release
             }
         } finally {
-            cell.edit = null;
-            if (cell.covering) {
+            cell.setEdit(null);
+            if (cell.frames.covering) {
                 uncover(cell, written);
             }
             Snapshots.finish(cell);
@@ -216,22 +181,9 @@ final class Saves {
     private void write(Strand strand, Cell cell, byte @Nullable [] state) {
         strand.inherit();
         if (cell.hasHeirs) {
-            inheritFromFrames(strand, cell);
+            cell.passInheritedTo(strand);
         }
         strand.await(new Write(strand, cell, state));
-    }
-
-    /** The record may hold what an interrupted thread has written here, so it follows what that thread has inherited. */
-    private void inheritFromFrames(Strand saver, Cell cell) {
-        try (var _ = site.loop.lock()) {
-            cell.hasHeirs = false;
-            for (Frame frame = cell.frames; frame != null; frame = frame.next) {
-                if (!frame.strand.inherited.isEmpty() && frame.strand.death == null) {
-                    saver.deps = saver.deps.union(frame.strand.inherited);
-                    cell.hasHeirs = true;
-                }
-            }
-        }
     }
 
     /** A step: done once the record is in the log or on its way there, saved or not. A null state deletes. */
@@ -288,7 +240,7 @@ final class Saves {
                 return true;
             }
             boolean settled = causality.settle(strand);
-            cell.seen = strand.deps;
+            cell.setSeen(strand.deps);
             return settled;
         }
 
@@ -302,7 +254,7 @@ final class Saves {
             if (edit == null && history != null && cell.history != null && !cell.borrowed) {
                 patch = history.patchFrom(cell.history);
             }
-            cell.history = history;
+            cell.setHistory(history);
             if (cell.borrowed) {
                 loans.write(cell);
             } else if (patch != null) {

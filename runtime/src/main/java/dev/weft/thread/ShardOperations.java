@@ -113,6 +113,6 @@ final class ShardOperations {
     }
 
     private void dependOnAll(Strand strand, int shard) {
-        strand.deps = strand.deps.union(Deps.of(shard, site.shards().written(shard)));
+        strand.dependOn(Deps.of(shard, site.shards().written(shard)));
     }
 }

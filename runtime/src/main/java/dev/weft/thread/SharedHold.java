@@ -36,6 +36,26 @@ final class SharedHold {
         }
     }
 
+    /** The holder is now known to have changed these fields. */
+    void addChanged(long fields) {
+        changed |= fields;
+    }
+
+    void setUncompared(long fields) {
+        uncompared = fields;
+    }
+
+    /** From now on the holder reports each change. */
+    void startLog() {
+        if (log == null) {
+            log = new ChangeLog();
+        }
+    }
+
+    void stopLog() {
+        log = null;
+    }
+
     /** The values that are known, of these fields. */
     Map<Integer, @Nullable Object> valuesOf(long fields) {
         try (var _ = lock.lock()) {

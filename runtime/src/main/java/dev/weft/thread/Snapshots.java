@@ -66,7 +66,7 @@ final class Snapshots {
             }
         }
         // Read without the lock: a strand that turns active after the claim keeps out by itself.
-        Strand first = cell.active;
+        Strand first = cell.frames.active;
         if (first != null && (first != saver || saver.nextActive != null)) {
             stopOthers(saver, cell, harmless);
         }
@@ -76,7 +76,7 @@ final class Snapshots {
         List<Strand> others = new ArrayList<>();
         List<Thread> threads = new ArrayList<>();
         try (var _ = saver.site.loop.lock()) {
-            for (Strand other = cell.active; other != null; other = other.nextActive) {
+            for (Strand other = cell.frames.active; other != null; other = other.nextActive) {
                 // The scheduler keeps a thread of its own off the carriers.
                 if (other != saver && (other.mounted || isOrdinary(other))) {
                     others.add(other);

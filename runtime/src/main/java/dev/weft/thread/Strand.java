@@ -5,9 +5,8 @@ import dev.weft.loop.Loop;
 import dev.weft.loop.SocketWaits;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,35 +16,50 @@ import org.jspecify.annotations.Nullable;
  * that a callback runs on top of the call that led to it. Fields are guarded by the loop lock unless they say otherwise.
  */
 final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
-    /** A call to another member that has not returned. */
-    static final class Outcall {
-        final long target;
-        final @Nullable Outcall outer;
 
-        /** The footprint's size when the call left. */
-        final int footprint;
+    /**
+     * Where the thread's <em>head</em> is: the place where it runs. A thread has one head, so one of its strands at most is
+     * HERE. Only that one raises an interrupt.
+     *
+     * <pre>
+     * BEHIND -> HERE     the thread begins here, or a call arrives
+     * HERE   -> AHEAD    it calls another member, or a callback returns to that call
+     * AHEAD  -> HERE     that call returns, or calls back
+     * HERE   -> BEHIND   the outermost call here returns. The strand stays only if it holds a monitor or a lock
+     * </pre>
+     */
+    private enum Head {
+        BEHIND,
+        HERE,
+        AHEAD
+    }
 
-        /** Its size before this member's own entry was added for the call. */
-        final int footprintBefore;
-
-        /** It asks for a monitor, so its target matters even after the reply, until the footprint has the hold. */
-        final boolean enters;
-
-        @Nullable
-        Reply reply;
-
-        Outcall(Strand strand, long target, int footprintBefore, boolean enters) {
-            this.enters = enters;
-            this.target = target;
-            this.outer = strand.outcall;
-            this.footprint = strand.footprint.size();
-            this.footprintBefore = footprintBefore;
-        }
+    /**
+     * What the Java thread waits for.
+     *
+     * <pre>
+     * NOTHING -> STEP -> NOTHING     a step of {@link #await} is not done, and then is
+     * NOTHING -> SOCKET -> NOTHING   the application's code blocks on a socket
+     * </pre>
+     */
+    private enum Wait {
+        NOTHING,
+        STEP,
+        SOCKET
     }
 
     final Site site;
     final Upcalls upcalls;
     final ThreadId id;
+
+    final OpenCalls calls = new OpenCalls();
+    final MonitorUse monitors = new MonitorUse();
+    final StackUse stack = new StackUse();
+    AppLocks locks = AppLocks.NONE;
+    InterruptLog interrupts = InterruptLog.NONE;
+
+    private Head head = Head.BEHIND;
+    private Wait waiting = Wait.NOTHING;
 
     /** Set at the origin only. */
     @Nullable
@@ -55,34 +69,11 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Nullable
     Thread thread;
 
-    /** Whether control is on this member. Only the member that has the head raises an interrupt. */
-    boolean head;
-
     Footprint footprint;
-
-    @Nullable
-    Outcall outcall;
-
-    /** A call that has arrived and that the Java thread has not yet taken up, and who made it, when. */
-    Message.@Nullable Call incoming;
-
-    long caller;
-    long calledNanos;
 
     /** Written by the strand's own thread, under the lock. */
     @Nullable
     Frame frame;
-
-    /** Calls that the head is inside, on all members. Own thread only. */
-    int depth;
-
-    /** How long the thread waited for this member to rejoin, which its first call counts as its own. Own thread only. */
-    int waitedMillis;
-    /** Runtime calls since the thread last parked. Own thread only. */
-    int steps;
-
-    /** Runtime calls and yields since the depth of its stack was checked. Own thread only. */
-    int sinceDepthCheck;
 
     /** The object whose state the strand is loading here, if any. Own thread only. */
     @Nullable
@@ -96,67 +87,11 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     final Progress progress;
 
-    /** The innermost operation that began here and has not ended. Written by the strand's own thread, without the lock. */
-    @Nullable
-    Route route;
-
-    /** The object of the latest operation that began or arrived here. */
-    @Nullable
-    Ref latestTarget;
-
-    /** The cell whose monitor the strand queues for or waits on. */
-    @Nullable
-    Cell awaited;
-
-    /** Where it stands there, and its neighbours in that line. Only {@link Monitor#move} changes them. */
-    Monitor.Place place = Monitor.Place.NONE;
-
-    @Nullable
-    Strand aheadInLine;
-
-    @Nullable
-    Strand behindInLine;
-
-    long awaitingSinceNanos;
-
-    /** How long it stood in its latest monitor's queue, until {@link Meters} has counted that for a frame. */
-    long queuedNanos;
-
-    boolean waitsOnSocket;
-
     /** Its thread runs an observer's code, which must not see it; see {@link Threads#aside}. Own thread only. */
     boolean aside;
 
-    /** The newest monitor held here; the others follow through {@link Cell#heldBelow}. */
-    @Nullable
-    Cell held;
-
-    /** The newest monitor that a block here holds on another member. Own thread only. */
-    @Nullable
-    RemoteHold remoteHolds;
-
-    /** Cells to roll back once the strand is fenced, besides those that it holds. */
-    @Nullable
-    List<Cell.Stain> stains;
-
-    /** Application locks held here; see {@link Threads#pin}. */
-    int pins;
-
-    /** The cells that those locks may be in. Each counts as a use. */
-    @Nullable
-    Set<Cell> pinned;
-
-    long[] raised = Baggage.NONE;
-    long[] anchors = Baggage.NONE;
-
-    /** The {@link ThreadContext} that the head has brought, or is about to take away. */
-    byte[] context = Reply.EMPTY;
-
-    /** How many of its monitors, anywhere, others queued for when it got them. It only steers the scheduler. */
-    int contended;
-
     /** The head has come back from a call in which it was interrupted. It only steers the scheduler. */
-    boolean hurried;
+    private boolean hurried;
 
     /** See {@link Causality}. */
     Deps deps = Deps.NONE;
@@ -164,10 +99,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     /** Set while the strand is parked until some records are saved. */
     @Nullable
     SaveWait vigil;
-
-    /** Interrupts that came by while the head was elsewhere. */
-    @Nullable
-    List<Message.Interrupt> pending;
 
     /** The unsaved records that interrupts have brought, until {@link #inherit}. */
     volatile Deps inherited = Deps.NONE;
@@ -190,8 +121,6 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     /** Its thread waits in {@link #keepOut}. */
     volatile boolean keptOut;
 
-    private boolean blocked;
-
     /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
     private boolean interrupted;
 
@@ -202,6 +131,103 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         this.footprint = footprint;
         this.progress = new Progress(site.loop.heldNanos());
     }
+
+    // Its Java thread and its head
+
+    /** Makes this member the thread's origin. */
+    void beginHere(Life begun) {
+        life = begun;
+        head = Head.HERE;
+    }
+
+    void attachThread(Thread runner) {
+        thread = runner;
+    }
+
+    void detachThread() {
+        thread = null;
+    }
+
+    boolean hasHead() {
+        return head == Head.HERE;
+    }
+
+    /** A call has come from that member. {@link #headArrives} follows. */
+    void receive(long from, Message.Call call) {
+        footprint = call.footprint();
+        calls.receive(from, call, site.loop.heldNanos());
+    }
+
+    /** The head is about to leave in a call. The footprint then names this member. */
+    Outcall pushOutcall(long target, boolean entersMonitor) {
+        int before = footprint.size();
+        if (!footprint.names(site.self)) {
+            footprint.push(site.self, 0);
+        }
+        return calls.push(target, footprint.size(), before, entersMonitor);
+    }
+
+    void headLeaves() {
+        head = calls.outcall == null ? Head.BEHIND : Head.AHEAD;
+        inherit();
+        locks.updateAnchors(site.self);
+    }
+
+    void headArrives(Baggage baggage, boolean returning) {
+        head = Head.HERE;
+        hurried = returning && !Arrays.equals(interrupts.raised(), baggage.raised());
+        deps = baggage.deps();
+        loading = baggage.loading();
+        monitors.contended = baggage.contended();
+        calls.setContext(baggage.context());
+        if (baggage.raised().length > 0) {
+            ownInterrupts().arrive(baggage.raised());
+        }
+        if (baggage.anchors().length > 0 || locks != AppLocks.NONE) {
+            ownLocks().arrive(baggage.anchors());
+        }
+    }
+
+    /** Its interrupts, to add to. */
+    InterruptLog ownInterrupts() {
+        if (interrupts == InterruptLog.NONE) {
+            interrupts = new InterruptLog();
+        }
+        return interrupts;
+    }
+
+    /** Its application locks, to add to. */
+    AppLocks ownLocks() {
+        if (locks == AppLocks.NONE) {
+            locks = new AppLocks();
+        }
+        return locks;
+    }
+
+    /** For the strand's own thread, at the start and the end of a load. */
+    void setLoading(@Nullable Cell here, boolean anywhere) {
+        filling = here;
+        loading = anywhere;
+    }
+
+    void setAside(boolean hidden) {
+        aside = hidden;
+    }
+
+    /** The thread enters the runtime. Throws {@link StackOverflowError} if it is recursing without end. */
+    void step() {
+        stack.step(mounted, frame == null);
+    }
+
+    /** Takes it out of the queue or the waiters of a monitor, if it is in one. */
+    void leaveLine() {
+        if (monitors.awaited != null) {
+            monitors.awaited.move(this, Monitor.Place.NONE);
+            monitors.awaited = null;
+        }
+    }
+
+    // Waiting in the runtime
 
     /**
      * Runs the step under the lock, while the lease runs, until it gives true; parks between tries. Whoever changes what
@@ -220,7 +246,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     }
 
     void park() {
-        steps = 0;
+        stack.parked();
         LockSupport.park(this);
     }
 
@@ -281,7 +307,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         try (var _ = site.loop.lock()) {
             boolean done = true;
             try {
-                if (blocked) {
+                if (isBlocked()) {
                     collectInterrupt();
                 }
                 done = (!alive || mayRun()) && step.getAsBoolean();
@@ -290,8 +316,8 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
                 OutOfMemory.inRuntime(e);
                 throw e;
             } finally {
-                blocked = !done;
-                if (head) {
+                waiting = done ? Wait.NOTHING : Wait.STEP;
+                if (hasHead()) {
                     upcalls.stepped(this);
                 }
                 updateActivity();
@@ -306,7 +332,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     /** A flag that appears while the head is elsewhere was set by {@code Thread.interrupt()}, and must follow it. */
     private void collectInterrupt() {
         if (Thread.interrupted()) {
-            if (head || death != null) {
+            if (hasHead() || death != null) {
                 interrupted = true;
             } else {
                 upcalls.interruptHead(this);
@@ -321,7 +347,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Override
     public void beginSocketWait() {
         try (var _ = site.loop.lock()) {
-            waitsOnSocket = true;
+            waiting = Wait.SOCKET;
             interrupted |= Thread.interrupted();
         }
     }
@@ -329,7 +355,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Override
     public void endSocketWait() {
         try (var _ = site.loop.lock()) {
-            waitsOnSocket = false;
+            waiting = Wait.NOTHING;
             if (clearInterrupt()) {
                 Thread.currentThread().interrupt();
             }
@@ -357,7 +383,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     @Override
     public void wake() {
-        Thread parked = blocked ? thread : null;
+        Thread parked = isBlocked() ? thread : null;
         if (parked != null && life != null && life.ordinary) {
             site.loop.wakeOutsiders(() -> LockSupport.unpark(parked));
         } else {
@@ -388,7 +414,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     void popHold(Ref ref) {
         footprint.pop(nameOf(ref));
         int top = footprint.size() - 1;
-        if (top >= (outcall == null ? 0 : outcall.footprint)
+        if (top >= (calls.outcall == null ? 0 : calls.outcall.footprint)
                 && footprint.member(top) == site.self
                 && footprint.monitor(top) == 0) {
             footprint.truncate(top);
@@ -401,7 +427,11 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     }
 
     boolean isBlocked() {
-        return blocked;
+        return waiting == Wait.STEP;
+    }
+
+    boolean waitsOnSocket() {
+        return waiting == Wait.SOCKET;
     }
 
     /** Waits that long, whatever interrupts come. */
@@ -450,6 +480,32 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         }
     }
 
+    /** An interrupt has brought its sender's unsaved records. */
+    void inheritLater(Deps records) {
+        inherited = inherited.union(records);
+        for (Frame open = records.isEmpty() ? null : frame; open != null; open = open.outer) {
+            open.cell.hasHeirs = true;
+        }
+    }
+
+    /** The thread has made, seen or followed these records. */
+    void dependOn(Deps records) {
+        deps = deps.union(records);
+    }
+
+    /** What it leaves out must be saved. */
+    void setDeps(Deps records) {
+        deps = records;
+    }
+
+    void beginSaveWait(SaveWait wait) {
+        vigil = wait;
+    }
+
+    void endSaveWait() {
+        vigil = null;
+    }
+
     /** Gives a Java thread of the runtime's the ID as its name, which logs show. Most never log, so it is done late. */
     void label() {
         Thread running = thread;
@@ -485,7 +541,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     void updateActivity() {
         Cell before = activeIn;
-        Cell now = blocked || frame == null || frame.savesElsewhere > 0 ? null : frame.cell;
+        Cell now = isBlocked() || frame == null || frame.savesElsewhere > 0 ? null : frame.cell;
         if (before != now) {
             if (before != null) {
                 before.deactivate(this);
@@ -517,7 +573,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     @Override
     public boolean isUrgent() {
-        return contended > 0;
+        return monitors.contended > 0;
     }
 
     @Override
@@ -541,9 +597,32 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is
         // lost.
         return frame != null
-                || outcall != null
+                || calls.outcall != null
                 || footprint.size() > 0
-                || (anchors.length > 0 && (dead == null || !dead.thrown));
+                || (locks.anchors().length > 0 && (dead == null || !dead.thrown));
+    }
+
+    // Its death
+
+    /** Only for the protocol behind {@link #kill}. A death is for ever. */
+    Death markDead(String reason) {
+        Death dead = new Death(reason, site.loop.nanoTime());
+        death = dead;
+        return dead;
+    }
+
+    /** Wakes a dead thread that sleeps or blocks in the application's code. Only an interrupt can. */
+    void wakeWithInterrupt(Death dead) {
+        dead.kicked = true;
+        raise();
+    }
+
+    /** The application must not see that interrupt. For the strand's own thread, under the lock. */
+    void takeBackWakingInterrupt(Death dead) {
+        if (dead.kicked) {
+            dead.kicked = false;
+            clearInterrupt();
+        }
     }
 
     void checkAlive() {
@@ -559,10 +638,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         try (var _ = site.loop.lock()) {
             retried = dead.thrown && isStarted() && !isInside();
             dead.thrown = true;
-            if (dead.kicked) {
-                dead.kicked = false;
-                clearInterrupt();
-            }
+            takeBackWakingInterrupt(dead);
         }
         if (dead.error != null && !retried) {
             return dead.error;

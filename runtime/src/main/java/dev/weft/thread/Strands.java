@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.VirtualThreads;
 import dev.weft.model.ThreadId;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The logical threads that are present on this member. Used under the loop lock. */
 final class Strands {
+    /** The application's own threads. The runtime's are found through their scheduler, which costs a call nothing. */
+    private static final ThreadMap<Strand> ORDINARY = new ThreadMap<>();
+
     private final Site site;
     private final Upcalls upcalls;
     private final BiFunction<Strand, Runnable, Thread> javaThreads;
@@ -22,6 +26,16 @@ final class Strands {
         this.javaThreads = javaThreads;
     }
 
+    /** The strand that the Java thread runs, in any runtime of this process. Needs no lock. */
+    static @Nullable Strand of(Thread thread) {
+        return VirtualThreads.gateOf(thread) instanceof Strand strand ? strand : ORDINARY.get(thread);
+    }
+
+    /** One of the application's own threads has become a logical thread. Needs no lock. */
+    static void attached(Thread thread, Strand strand) {
+        ORDINARY.put(thread, strand);
+    }
+
     Strand create(ThreadId id, Footprint footprint) {
         Strand strand = new Strand(site, upcalls, id, footprint);
         table.put(id, strand);
@@ -32,7 +46,7 @@ final class Strands {
     /** Gives the strand a Java thread, which the caller must start. */
     Thread newThread(Strand strand, Runnable body) {
         Thread thread = javaThreads.apply(strand, body);
-        strand.thread = thread;
+        strand.attachThread(thread);
         return thread;
     }
 

@@ -50,7 +50,11 @@ public final class TaskGroup {
 
     /** One Java thread's groups. */
     public static final class Member {
-        public List<TaskGroup> groups = List.of();
+        private List<TaskGroup> groups = List.of();
+
+        public List<TaskGroup> groups() {
+            return groups;
+        }
 
         public void join(List<TaskGroup> next) {
             if (!any && !next.isEmpty()) {
@@ -104,6 +108,13 @@ public final class TaskGroup {
         if (!isRelayed()) {
             count(1);
         }
+    }
+
+    /** A group that has come with a call, as its caller last knew it. */
+    static TaskGroup relayed(Ref ref, Name name, boolean undone) {
+        TaskGroup group = new TaskGroup(ref, name, false);
+        group.state = undone ? State.UNDONE : State.OPEN;
+        return group;
     }
 
     private static void count(int change) {
@@ -178,9 +189,9 @@ public final class TaskGroup {
     static List<TaskGroup> forNewTask(@Nullable Strand strand, boolean joinsConstructor) {
         List<TaskGroup> groups = new ArrayList<>(current());
         groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
-        if (strand != null && (strand.held != null || strand.frame != null)) {
+        if (strand != null && (strand.monitors.held != null || strand.frame != null)) {
             try (var _ = strand.site.loop.lock()) {
-                for (Cell cell = strand.held; cell != null; cell = cell.heldBelow) {
+                for (Cell cell = strand.monitors.held; cell != null; cell = cell.heldBelow) {
                     groups.add(of(cell));
                 }
                 if (joinsConstructor && strand.frame != null && strand.frame.cell.maker == strand) {

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
@@ -122,7 +123,8 @@ public final class ThreadRuntime implements Threads {
     public boolean isIdle() {
         Wiring wiring = current.get();
         return wiring == null
-                || wiring.strands.values().stream().noneMatch(strand -> strand.isInside() || strand.held != null);
+                || wiring.strands.values().stream()
+                        .noneMatch(strand -> strand.isInside() || strand.monitors.held != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
@@ -133,6 +135,14 @@ public final class ThreadRuntime implements Threads {
     /** What a unit test may do to a runtime that is alone in its cluster. */
     public TestControls controls() {
         return new TestControls(this, current, timerClock);
+    }
+
+    /** Answers the questions of tools, while this process is a member. */
+    public Witness witness() {
+        return (query, answer) -> {
+            current.ifPresent(wiring -> wiring.census.answer(query, answer));
+            return current.get() != null;
+        };
     }
 
     /** Whether the calling Java thread is a logical thread already. */
@@ -168,22 +178,22 @@ public final class ThreadRuntime implements Threads {
     @Override
     public byte[] call(Ref target, byte[] request) {
         Strand strand = prepareCall(target);
-        strand.depth++;
+        strand.stack.enterCall();
         try {
-            return RemoteHold.call(Wiring.of(strand).calls, strand, target, request);
+            return Wiring.of(strand).taskCalls.call(strand, target, request);
         } finally {
-            strand.depth--;
+            strand.stack.leaveCall();
         }
     }
 
     private Strand prepareCall(Ref target) {
         Strand strand = strand();
-        if (strand.depth >= Limits.CALL_DEPTH) {
+        if (strand.stack.depth() >= Limits.CALL_DEPTH) {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         strand.checkAlive();
         BodyMaker.calling(strand);
-        if (strand.depth % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
+        if (strand.stack.depth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
         return strand;
@@ -193,68 +203,23 @@ public final class ThreadRuntime implements Threads {
     public @Nullable Frame visit(Ref ref, Object body) {
         TaskGroup.refuseIfUndone(ref);
         Strand strand = strand();
-        Wiring here = Wiring.of(strand);
-        here.unlocked.calling(strand);
-        Frame frame = null;
-        Cell cell = null;
-        try {
-            if (strand.frame != null) {
-                here.loans.awaitStamp(strand, strand.frame.cell);
-            }
-            cell = use(strand, ref, body);
-            if (cell != null) {
-                frame = here.entries.begin(strand, cell);
-                frame.visiting = true;
-            }
-            return frame;
-        } finally {
-            if (frame == null) {
-                comeBack(strand, cell);
-            }
-        }
-    }
-
-    private @Nullable Cell use(Strand strand, Ref ref, Object body) {
-        try (var _ = loop.lock()) {
-            strand.checkAlive();
-            Cell cell = Wiring.of(strand).cells.get(ref);
-            if (cell == null || cell.discarded || cell.body != body) {
-                return null;
-            }
-            Wiring.of(strand).cells.use(cell);
-            return cell;
-        }
+        return Wiring.of(strand).taskFrames.begin(strand, ref, body);
     }
 
     @Override
     public void leave(Frame visit) {
-        Strand strand = visit.strand;
-        try {
-            Wiring.of(strand).frames.end(visit);
-            Wiring.of(strand).loans.awaitStamp(strand, visit.cell);
-        } finally {
-            comeBack(strand, visit.cell);
-        }
-        // A task that has died has saved nothing, so it must not end normally.
-        Death death = strand.death;
-        if (death != null && !death.thrown) {
-            throw strand.failure(death);
-        }
-    }
-
-    private void comeBack(Strand strand, @Nullable Cell from) {
-        if (from != null) {
-            try (var _ = loop.lock()) {
-                Wiring.of(strand).cells.leave(from);
-            }
-        }
-        Wiring.of(strand).unlocked.resumed(strand);
-        strand.resume();
+        Wiring.of(visit.strand).taskFrames.end(visit);
     }
 
     @Override
     public List<TaskGroup> groupsForTask(boolean joinsConstructor) {
-        return RemoteHold.groupsForTask(strands.get(), joinsConstructor);
+        if (ClassInits.isRunning(Thread.currentThread())) {
+            return List.of(); // what a class starts for itself belongs to no hold that happened to load it
+        }
+        Strand strand = strands.get();
+        return strand == null
+                ? TaskGroup.forNewTask(null, joinsConstructor)
+                : Wiring.of(strand).taskCalls.groupsForTask(strand, joinsConstructor);
     }
 
     @Override
@@ -291,7 +256,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public boolean holdsAny() {
         Strand strand = strands.get();
-        return strand != null && (strand.held != null || strand.remoteHolds != null);
+        return strand != null && (strand.monitors.held != null || strand.monitors.remoteHolds != null);
     }
 
     @Override
@@ -304,7 +269,7 @@ public final class ThreadRuntime implements Threads {
     public void locking() {
         Frame frame = frame();
         if (frame != null) {
-            CurrentStrand.step(frame.strand);
+            frame.strand.step();
         }
     }
 
@@ -316,7 +281,7 @@ public final class ThreadRuntime implements Threads {
                 Wiring.of(strand).unlocked.checkpoint(strand);
                 strand.resume();
             } catch (ThreadFailedError e) {
-                Objects.requireNonNull(strand.death).thrown = false; // let it unlock; its next poll or call throws
+                Objects.requireNonNull(strand.death).postponeError(); // let it unlock; its next poll or call throws
             }
         }
     }
@@ -326,8 +291,8 @@ public final class ThreadRuntime implements Threads {
         Strand strand = strands.get();
         if (strand != null) {
             try (var _ = loop.lock()) {
-                strand.pins += change;
-                if (strand.pins <= 0) {
+                strand.ownLocks().count(change);
+                if (strand.locks.held() <= 0) {
                     Wiring.of(strand).cells.unpinAll(strand);
                 }
             }
@@ -347,22 +312,9 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void expose() {
         Frame frame = frame();
-        if (frame == null || frame.exposed) {
-            return;
+        if (frame != null && !frame.isExposed()) {
+            Wiring.of(frame.strand).causality.expose(frame);
         }
-        Strand strand = frame.strand;
-        try (var _ = loop.lock()) {
-            frame.cell.exposed = true;
-            frame.strand.label();
-        }
-        if (strand.death != null) {
-            strand.death.error = null;
-        }
-        // A dead thread's handlers may still speak, but not of what could be lost.
-        if (strand.death == null || !Wiring.of(strand).causality.hasNothingOpen(strand, frame.cell)) {
-            strand.await(() -> true);
-        }
-        frame.exposed = true;
     }
 
     @Override

@@ -124,22 +124,4 @@ public interface Threads {
 
     /** The outcome of any thread; a limit of {@code Long.MAX_VALUE} is none. */
     Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException;
-
-    /** How a thread ended, once it has. It has a value, a throwable, or (from another process) the encoder's bytes. */
-    interface Outcome {
-        ThreadId thread();
-
-        boolean isDone();
-
-        /** Waits until it is done. Unlike {@link Threads#join}, works however long ago the thread ended. */
-        void await(long nanos) throws InterruptedException, TimeoutException;
-
-        @Nullable
-        Object value();
-
-        @Nullable
-        Throwable thrown();
-
-        byte @Nullable [] encoded();
-    }
 }

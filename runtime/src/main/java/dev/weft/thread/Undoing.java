@@ -56,16 +56,14 @@ final class Undoing {
     /** For the holder or the constructor's thread, which is the cell's saver and is spared. */
     void undoHold(Strand saver, Cell cell) {
         try (var _ = site.loop.lock()) {
-            cell.holdIsVoid = cell.holder == saver;
+            cell.beginUndoingHold(saver);
             voiding(cell);
         }
         restore(saver, cell, Changes::ofHolder);
         try (var _ = site.loop.lock()) {
             stopTasks(cell);
             if (cell.holder == saver) {
-                cell.heldTouched = 0;
-                cell.sharedHold = null;
-                cell.holdIsVoid = false;
+                cell.holdUndone();
             }
         }
     }
@@ -120,7 +118,7 @@ final class Undoing {
         long undone = withLosers(saver, changes, fields.applyAsLong(changes) & ~kept, kept, losers);
         List<Frame> updaters = Updates.of(cell).stream()
                 .filter(frame ->
-                        (changes.diff.fieldsWith(Updates.containers(frame, false), 0, Saves.ALL) & undone) != 0)
+                        (changes.diff.fieldsWith(Updates.containers(frame, false), 0, Frame.ALL_FIELDS) & undone) != 0)
                 .toList();
         failAll(saver, losers);
         if (failAll(saver, updaters)) {
@@ -139,7 +137,7 @@ final class Undoing {
         try (var _ = site.loop.lock()) {
             failAll(
                     saver,
-                    cell.frames().stream()
+                    cell.frames.all().stream()
                             .filter(frame -> ((frame.touched() | frame.glanced) & replaced) != 0)
                             .toList());
         }
@@ -185,9 +183,9 @@ final class Undoing {
         TaskGroup group = cell.tasks;
         if (group != null) {
             TaskGroup.end(cell, TaskGroup.State.UNDONE);
-            for (Frame frame : cell.frames()) {
+            for (Frame frame : cell.frames.all()) {
                 if (frame.group == group) {
-                    Watches.begin(frame);
+                    frame.watch();
                     frame.strand.kill("it was a task of a hold of " + cell.ref + " that was undone");
                 }
             }
@@ -197,7 +195,7 @@ final class Undoing {
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
     private void giveUp(Cell cell, Strand saver) {
         try (var _ = site.loop.lock()) {
-            cell.discarded = true;
+            cell.discard();
             for (Strand occupant : cell.occupants()) {
                 if (occupant != saver) {
                     occupant.kill("writes to " + cell.ref + " were undone, and its transient fields start again");

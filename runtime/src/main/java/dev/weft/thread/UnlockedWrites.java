@@ -38,7 +38,7 @@ final class UnlockedWrites {
         try (var _ = site.loop.lock()) {
             boolean exact = cell.sharedHold != null && cell.sharedHold.log != null;
             if (frame.isInHold() ? exact : cell.holder != null && !frame.unsaved) {
-                Watches.begin(frame);
+                frame.watch();
             }
         }
     }
@@ -55,13 +55,13 @@ final class UnlockedWrites {
     }
 
     static boolean mayHaveCalls(Strand holder, Cell cell) {
-        Strand first = cell.active;
-        return cell.unsavedFrames > 0 || (first != null && (first != holder || holder.nextActive != null));
+        Strand first = cell.frames.active;
+        return cell.frames.unsavedFrames > 0 || (first != null && (first != holder || holder.nextActive != null));
     }
 
     private boolean hasOtherCalls(Strand holder, Cell cell) {
         try (var _ = site.loop.lock()) {
-            for (Frame frame : cell.unsettled()) {
+            for (Frame frame : cell.frames.unsettled()) {
                 if (frame.strand != holder && mayHaveChanges(frame)) {
                     return true;
                 }
@@ -86,19 +86,19 @@ final class UnlockedWrites {
             Snapshots.freeze(holder, cell);
             List<Frame> calls;
             try (var _ = site.loop.lock()) {
-                calls = cell.unsettled().stream()
+                calls = cell.frames.unsettled().stream()
                         .filter(frame -> frame.strand != holder)
                         .toList();
             }
             boolean changed = calls.stream().anyMatch(UnlockedWrites::mayHaveChanges);
             byte[] state = changed ? saves.whole(holder, cell) : Objects.requireNonNull(cell.state());
             try (var _ = site.loop.lock()) {
-                calls = calls.stream().filter(cell::hasFrame).toList();
-                Saves.cover(cell, changed ? calls : List.of());
+                calls = calls.stream().filter(cell.frames::contains).toList();
+                cell.frames.cover(changed ? calls : List.of());
                 for (Frame frame : calls) {
                     if (!frame.paused && frame == frame.strand.frame && frame.touched() != 0) {
-                        cell.setUnsaved(frame, false);
-                        Watches.begin(frame);
+                        cell.frames.setUnsaved(frame, false);
+                        frame.watch();
                     }
                 }
             }
@@ -121,7 +121,7 @@ final class UnlockedWrites {
     private void pause(Frame frame) {
         Cell cell = frame.cell;
         if (frame.log == null && frame.update == null && (cell.holder == frame.strand || frame.touched() == 0)) {
-            frame.paused = true;
+            frame.pause();
             return;
         }
         boolean saved = frame.isInHold();
@@ -132,14 +132,10 @@ final class UnlockedWrites {
         try (var _ = site.loop.lock()) {
             boolean clean = frame.log != null ? isClean(frame) : saved || frame.touched() == 0;
             if (!frame.isUndone()) {
-                Watches.end(frame);
+                frame.unwatch();
             }
-            cell.setUnsaved(frame, !frame.isInHold() && (!clean || frame.owed != 0));
-            if (frame.update != null) {
-                cell.pausedInUpdates++;
-                cell.list(frame);
-            }
-            frame.paused = true;
+            cell.frames.setUnsaved(frame, !frame.isInHold() && (!clean || frame.owed != 0));
+            frame.pause();
         }
     }
 
@@ -154,12 +150,7 @@ final class UnlockedWrites {
         if (frame == null) {
             return;
         }
-        if (frame.paused && frame.update != null) {
-            try (var _ = site.loop.lock()) {
-                frame.cell.pausedInUpdates--;
-            }
-        }
-        frame.paused = false;
+        frame.unpause();
         entered(frame);
         strand.keepOut();
     }
@@ -171,7 +162,7 @@ final class UnlockedWrites {
             save(frame);
             if (frame.unsaved && strand.death == null) {
                 try (var _ = site.loop.lock()) {
-                    frame.cell.setUnsaved(frame, frame.owed != 0);
+                    frame.cell.frames.setUnsaved(frame, frame.owed != 0);
                 }
             }
             entered(frame);
@@ -181,7 +172,7 @@ final class UnlockedWrites {
     void returning(Frame frame) {
         if (frame.takesSteps) {
             try (var _ = site.loop.lock()) {
-                frame.takesSteps = false;
+                frame.refuseSteps();
             }
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
@@ -203,8 +194,7 @@ final class UnlockedWrites {
             if (isStep && !caller.takesSteps) {
                 return false;
             }
-            caller.owed |= isClean(frame) ? 0 : frame.touched() | frame.saving;
-            frame.cell.setUnsaved(caller, caller.unsaved || caller.owed != 0);
+            caller.owe(isClean(frame) ? 0 : frame.touched() | frame.saving);
             return true;
         }
     }
@@ -272,7 +262,7 @@ final class UnlockedWrites {
                 if (hold == null || hold.log != null || (assigned & frame.read & cell.unreleased()) != 0) {
                     return null;
                 }
-                for (Frame other : cell.unsettled()) {
+                for (Frame other : cell.frames.unsettled()) {
                     if (other != frame && !other.isInHold() && !isClean(other) && (other.touched() & assigned) != 0) {
                         return null;
                     }
@@ -311,7 +301,7 @@ final class UnlockedWrites {
                 if (cell.holder != null && (cell.holder.death != null || cell.holdIsVoid)) {
                     saver.kill("it changed what a failed holder of " + cell.ref + " had changed");
                 } else if (cell.holder != null) {
-                    saver.deps = saver.deps.union(cell.holder.inherited); // as the holder's own save would
+                    saver.dependOn(cell.holder.inherited); // as the holder's own save would
                 }
             }
             saver.checkAlive();
@@ -325,7 +315,7 @@ final class UnlockedWrites {
 
         private void cover(List<Frame> frames) {
             try (var _ = site.loop.lock()) {
-                Saves.cover(frame.cell, frames);
+                frame.cell.frames.cover(frames);
             }
         }
 

@@ -41,16 +41,16 @@ final class Updates {
     /** The frames that are in an update. For the saver, while the object is frozen. */
     static List<Frame> of(Cell cell) {
         Strand saver = cell.saver;
-        Strand first = cell.active;
+        Strand first = cell.frames.active;
         if (saver == null
-                || (cell.pausedInUpdates == 0
+                || (cell.frames.pausedInUpdates == 0
                         && (first == null || (first == saver && saver.nextActive == null))
                         && (saver.frame == null || saver.frame.update == null))) {
             return List.of();
         }
         List<Frame> frames;
         try (var _ = saver.site.loop.lock()) {
-            frames = cell.unsettled();
+            frames = cell.frames.unsettled();
         }
         frames.removeIf(frame -> frame.update == null);
         return frames;
@@ -118,7 +118,7 @@ final class Updates {
     }
 
     private static boolean needs(Frame frame, Strand saver) {
-        Cell awaited = frame.strand.awaited;
+        Cell awaited = frame.strand.monitors.awaited;
         return frame.strand == saver || (awaited != null && awaited.holder == saver);
     }
 

@@ -41,7 +41,7 @@ final class Visits {
 
     private final List<Presence.Visit> visits = new ArrayList<>();
     private final ArrayDeque<Frame> frames = new ArrayDeque<>();
-    private final ArrayDeque<Strand.Outcall> outcalls = new ArrayDeque<>();
+    private final ArrayDeque<Outcall> outcalls = new ArrayDeque<>();
     private final Strand strand;
 
     private final List<String> lines = new ArrayList<>();
@@ -52,7 +52,7 @@ final class Visits {
         for (Frame frame = strand.frame; frame != null; frame = frame.outer) {
             frames.push(frame);
         }
-        for (Strand.Outcall call = strand.outcall; call != null; call = call.outer) {
+        for (Outcall call = strand.calls.outcall; call != null; call = call.outer) {
             outcalls.push(call);
         }
     }
@@ -96,13 +96,13 @@ final class Visits {
             callOut(); // the JVM cuts a very deep stack short
         }
         frames.forEach(frame -> enter(frame.ref()));
-        if (invoking && strand.awaited != null && !lines.isEmpty()) {
+        if (invoking && strand.monitors.awaited != null && !lines.isEmpty()) {
             // A call within this node that queues has no frame yet, and its method's line is the callee's.
             String callee = lines.removeFirst();
-            enter(strand.awaited.ref);
+            enter(strand.monitors.awaited.ref);
             lines.add(callee);
         }
-        if (strand.head || !lines.isEmpty()) {
+        if (strand.hasHead() || !lines.isEmpty()) {
             end(0, Integer.MAX_VALUE);
         }
         return visits;
@@ -116,7 +116,7 @@ final class Visits {
     }
 
     private void callOut() {
-        Strand.Outcall call = outcalls.pop();
+        Outcall call = outcalls.pop();
         end(call.target, call.footprint);
     }
 

@@ -25,34 +25,13 @@ final class Watches implements Frame.Observer {
         this.app = app;
     }
 
-    /** Under the lock. The frame is its thread's innermost, and has no unsaved change but those that it owes. */
-    static void begin(Frame frame) {
-        if (frame.log == null) {
-            frame.log = new ChangeLog();
-            frame.cell.watched++;
-            frame.cell.list(frame);
-            Barrier.arm(Objects.requireNonNull(frame.strand.thread));
-        }
-    }
-
     /** For the thread of a call that has no marks yet. */
     @Override
     public void beginBesideHolder(Frame frame) {
         try (var _ = loop.lock()) {
             if (frame.isBesideHolder()) {
-                begin(frame);
+                frame.watch();
             }
-        }
-    }
-
-    /** Under the lock, for the frame's own thread. From now on its marks count again. */
-    static void end(Frame frame) {
-        ChangeLog log = frame.log;
-        if (log != null) {
-            frame.owed |= log.isEmpty() ? 0 : frame.touched() | log.assigned();
-            frame.log = null;
-            frame.cell.watched--;
-            Barrier.disarm(Thread.currentThread());
         }
     }
 
@@ -128,7 +107,7 @@ final class Watches implements Frame.Observer {
         try (var _ = loop.lock()) {
             log = neededLog(frame);
             if (log == null) {
-                end(frame);
+                frame.unwatch();
             }
             return log;
         }
@@ -169,10 +148,7 @@ final class Watches implements Frame.Observer {
 
     private @Nullable SharedHold holdOf(Cell cell) {
         try (var _ = loop.lock()) {
-            if (cell.sharedHold == null && cell.holder != null) {
-                cell.sharedHold = new SharedHold();
-            }
-            return cell.sharedHold;
+            return cell.shareHold();
         }
     }
 
@@ -195,7 +171,7 @@ final class Watches implements Frame.Observer {
                 Snapshots.finish(cell);
             }
         } catch (ThreadFailedError e) {
-            Objects.requireNonNull(strand.death).thrown = false; // a store is no place to throw; its next poll is
+            Objects.requireNonNull(strand.death).postponeError(); // a store is no place to throw; its next poll is
         }
     }
 
@@ -206,19 +182,19 @@ final class Watches implements Frame.Observer {
         long unknown = (hold.log == null ? held(cell) : hold.uncompared) & ~hold.changed;
         long compared = state.length < LARGE_BYTES ? unknown : unknown & fields;
         if (compared != 0) {
-            hold.changed |= app.compare(frame.body(), state).differing(compared);
+            hold.addChanged(app.compare(frame.body(), state).differing(compared));
         }
-        hold.uncompared = unknown & ~compared;
+        hold.setUncompared(unknown & ~compared);
         try (var _ = loop.lock()) {
-            hold.log = hold.log != null ? hold.log : new ChangeLog();
-            List<Frame> frames = cell.unsettled();
+            hold.startLog();
+            List<Frame> frames = cell.frames.unsettled();
             Frame holders = cell.holder == null ? null : cell.holder.frame;
             if (holders != null && holders.cell == cell) {
                 frames.add(holders); // it may be waiting in the runtime
             }
             for (Frame other : frames) {
                 if (other.isInHold() && other == other.strand.frame && !other.paused) {
-                    begin(other);
+                    other.watch();
                 }
             }
         }

@@ -37,13 +37,13 @@ final class Wiring implements Upcalls {
     final Causality causality;
     final Cells cells;
     final Loans loans;
-    final Meters meters;
     final UnlockedWrites unlocked;
     final Origin origin;
     final Joins joins;
     final Interrupts interrupts;
-    final Entries entries;
-    final Frames frames;
+    final TaskCalls taskCalls;
+    final TaskFrames taskFrames;
+    final Census census;
     final Calls calls;
     final Holds holds;
     final WakeUps wakeUps;
@@ -78,7 +78,7 @@ final class Wiring implements Upcalls {
         loans = new Loans(site, cells, causality, writer, this::reportToBarrier);
 
         QueueReports queueReports = new QueueReports(loop, (to, report) -> site.send(to, Links.Lane.URGENT, report));
-        meters = new Meters(site, strands, cells, queueReports, this::timers);
+        Meters meters = new Meters(site, strands, cells, queueReports, this::timers);
 
         watches = new Watches(loop, app);
         updates = new Updates(site, app, cells);
@@ -103,14 +103,17 @@ final class Wiring implements Upcalls {
         pieces = new Pieces(loop, site, strands, member -> site.expelled() != null || site.isGone(member));
         ShardOperations shardOperations =
                 new ShardOperations(site, app, cells, loans, exports, writer, this::wakeUpAdded);
-        frames = new Frames(app, cells, loans, unlocked, rollbacks, meters);
-        entries = new Entries(causality, monitors, unlocked, new BodyMaker(site, app, saves, frames));
+        Frames frames = new Frames(app, cells, loans, unlocked, rollbacks, meters);
+        Entries entries = new Entries(causality, monitors, unlocked, new BodyMaker(site, app, saves, frames));
         Operations operations =
                 new Operations(site, app, strands, entries, frames, monitors, saves, undoing, shardOperations);
         Heads heads = new Heads(site, ledger, causality, notices, heartbeats, interrupts, fence);
         Owners owners = new Owners(site, cells, loans);
         incoming = new IncomingCalls(site, app, strands, owners, heads, pieces, operations, joins, queueReports);
         calls = new Calls(site, app, owners, heads, pieces, frames, operations, incoming);
+        taskCalls = new TaskCalls(calls);
+        taskFrames = new TaskFrames(cells, loans, unlocked, entries, frames);
+        census = new Census(loop, strands, meters, interrupts);
         holds = new Holds(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(site, app, origin, joins, calls, clock);

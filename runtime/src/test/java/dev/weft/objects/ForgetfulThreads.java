@@ -8,6 +8,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
+import dev.weft.thread.Outcome;
 import dev.weft.thread.Threads;
 import dev.weft.timers.WakeUpKey;
 import java.util.List;

@@ -94,7 +94,7 @@ class BesideTheDeadTest {
             leave.join();
             return 0;
         };
-        Threads.Outcome writer = node.call();
+        Outcome writer = node.call();
         changed.get();
         fence();
         leave.complete(true);

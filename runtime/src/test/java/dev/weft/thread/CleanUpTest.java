@@ -49,7 +49,7 @@ class CleanUpTest {
                 node.threads.exit(COUNTER);
             }
         };
-        Threads.Outcome reader = node.call();
+        Outcome reader = node.call();
         inside.get();
         node.method = frame -> {
             node.threads.enter(COUNTER);
@@ -58,7 +58,7 @@ class CleanUpTest {
             node.threads.exit(COUNTER);
             return 0;
         };
-        Threads.Outcome writer = node.call();
+        Outcome writer = node.call();
 
         LoanWrite inFlight = (LoanWrite) node.next(LoanWrite.class);
         node.kill(writer.thread());
@@ -84,7 +84,7 @@ class CleanUpTest {
         assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
 
         node.method = read;
-        Threads.Outcome outcome;
+        Outcome outcome;
         do {
             outcome = ended(node.call());
             assertThat(outcome.thrown())

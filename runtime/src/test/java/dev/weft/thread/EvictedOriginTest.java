@@ -8,7 +8,6 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.Message.Interrupt;
 import dev.weft.thread.Message.Join;
-import dev.weft.thread.Threads.Outcome;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;

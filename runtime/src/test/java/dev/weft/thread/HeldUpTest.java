@@ -29,7 +29,7 @@ class HeldUpTest {
     void aDeathIsSettledWithItsCalleeAndHoldsUpNoBarrier() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
-            Threads.Outcome caller = node.call();
+            Outcome caller = node.call();
             node.next(Call.class);
             node.openBarrier();
             node.kill(caller.thread());
@@ -51,7 +51,7 @@ class HeldUpTest {
     void callsOfSeveralSlicesAllFailAndTheBarrierEnds() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
-            List<Threads.Outcome> callers = new ArrayList<>();
+            List<Outcome> callers = new ArrayList<>();
             for (int i = 0; i < 2 * Slices.SIZE + 1; i++) {
                 callers.add(node.call());
             }
@@ -61,7 +61,7 @@ class HeldUpTest {
             node.evictPeer();
             long fence = node.openBarrier();
 
-            for (Threads.Outcome caller : callers) {
+            for (Outcome caller : callers) {
                 assertThat(ended(caller).thrown()).isInstanceOf(ThreadFailedError.class);
             }
             while (!node.reports.contains(fence)) {
@@ -74,15 +74,15 @@ class HeldUpTest {
     void aCallFailsAfterFourSecondsUnlessItsHeadAndItsChainAreHeardOf() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
-            Threads.Outcome gettingOn = node.call();
-            Threads.Outcome unheardOf = node.call();
-            Threads.Outcome behindASilentMember = node.call();
+            Outcome gettingOn = node.call();
+            Outcome unheardOf = node.call();
+            Outcome behindASilentMember = node.call();
             long[] heads = {
                 gettingOn.thread().number(), 0, behindASilentMember.thread().number(), 99, 0
             };
             beat(node, 3, new Heartbeat(false, heads));
             assertThat(node.hasSent(Ping.class)).isTrue();
-            assertThat(List.of(gettingOn, unheardOf, behindASilentMember)).noneMatch(Threads.Outcome::isDone);
+            assertThat(List.of(gettingOn, unheardOf, behindASilentMember)).noneMatch(Outcome::isDone);
 
             beat(node, 2, new Heartbeat(false, heads));
             assertThat(unheardOf.thrown()).isInstanceOf(ThreadFailedError.class).hasMessageContaining("held up");
@@ -96,10 +96,10 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             node.openBarrier();
-            Threads.Outcome slow = node.call();
-            Threads.Outcome outlastsTheLease = node.call();
-            Threads.Outcome unserved = node.call();
-            Threads.Outcome delayed = node.call();
+            Outcome slow = node.call();
+            Outcome outlastsTheLease = node.call();
+            Outcome unserved = node.call();
+            Outcome delayed = node.call();
             beat(node, 3, new Heartbeat(true, new long[] {unserved.thread().number(), 0}));
             node.hear(new Unserved(unserved.thread(), 0, OutageLength.LONG));
             node.hear(new Unserved(delayed.thread(), 0, OutageLength.SHORT));
@@ -120,7 +120,7 @@ class HeldUpTest {
     void loadGainsACallNoTime() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
-            Threads.Outcome call = node.call();
+            Outcome call = node.call();
             beat(node, 2, new Heartbeat(true, Baggage.NONE));
             node.awaitTicks(27);
             assertThat(call.thrown()).hasMessageContaining("held up");
@@ -134,7 +134,7 @@ class HeldUpTest {
         }
     }
 
-    private static void assertReturns(LoneNode node, Threads.Outcome call) throws Exception {
+    private static void assertReturns(LoneNode node, Outcome call) throws Exception {
         node.hear(new Return(call.thread(), LoneNode.NO_BAGGAGE, Reply.done(new byte[] {7})));
         assertThat(ended(call).value()).isEqualTo((byte) 7);
     }
@@ -145,12 +145,14 @@ class HeldUpTest {
             ended(node.call());
             CompletableFuture<Byte> result = new CompletableFuture<>();
             node.method = _ -> result.join();
-            Threads.Outcome slow = node.call();
+            Outcome slow = node.call();
             node.awaitTicks(1);
 
-            node.underLock(wiring -> Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).repairing = true);
+            node.underLock(wiring ->
+                    Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).beginRepair());
             assertThat(ended(node.call()).thrown()).hasMessageContaining("held up");
-            node.underLock(wiring -> Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).repairing = false);
+            node.underLock(wiring ->
+                    Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).endRepair());
             result.complete((byte) 7);
             assertThat(ended(slow).value()).isEqualTo((byte) 7);
         }
@@ -161,7 +163,7 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             node.leased = false;
-            Threads.Outcome call = node.call();
+            Outcome call = node.call();
             node.awaitTicks(20);
             node.leased = true;
             node.next(Call.class);

@@ -68,7 +68,7 @@ class InheritedWritesTest {
             node.hear(visit());
             Cell cell = visited.join();
             for (AtomicBoolean left = new AtomicBoolean(); !left.get(); node.awaitTicks(1)) {
-                node.underLock(_ -> left.set(cell.frames == null));
+                node.underLock(_ -> left.set(cell.frames.first == null));
             }
             node.underLock(_ ->
                     assertThat(cell.seen.any((_, stamp) -> stamp == UNSAVED)).isTrue());

@@ -206,11 +206,11 @@ final class LoneNode implements AutoCloseable {
     }
 
     /** Calls the counter on a new logical thread. */
-    Threads.Outcome call() {
+    Outcome call() {
         return threads.start(null, () -> threads.call(COUNTER, Reply.EMPTY)[0], _ -> Reply.EMPTY);
     }
 
-    static Threads.Outcome ended(Threads.Outcome outcome) throws InterruptedException, TimeoutException {
+    static Outcome ended(Outcome outcome) throws InterruptedException, TimeoutException {
         outcome.await(TimeUnit.SECONDS.toNanos(LIMIT_SECONDS));
         return outcome;
     }

@@ -63,8 +63,8 @@ class OverlappedSavesTest {
                         () -> {
                             node.underLock(wiring -> {
                                 Strand strand = node.threads.strand();
-                                strand.deps = unsaved;
-                                strand.contended = holds ? 1 : 0;
+                                strand.setDeps(unsaved);
+                                strand.monitors.contended = holds ? 1 : 0;
                             });
                             return node.threads.call(COUNTER, Reply.EMPTY);
                         },

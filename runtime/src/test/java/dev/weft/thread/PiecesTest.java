@@ -32,7 +32,7 @@ class PiecesTest {
         node.close();
     }
 
-    private Threads.Outcome call(byte[] request) {
+    private Outcome call(byte[] request) {
         return node.threads.start(null, () -> node.threads.call(LoneNode.COUNTER, request), _ -> Reply.EMPTY);
     }
 
@@ -42,7 +42,7 @@ class PiecesTest {
 
     @Test
     void aSmallCallOvertakesALargeOneWhichCanBeInterruptedMeanwhile() throws Exception {
-        Threads.Outcome slow = call(large);
+        Outcome slow = call(large);
         ByteArrayOutputStream arrived = new ByteArrayOutputStream();
         for (int i = 0; i < Pieces.WINDOW; i++) {
             arrived.writeBytes(((Piece) next()).bytes());
@@ -66,7 +66,7 @@ class PiecesTest {
 
     @Test
     void aResultIsPutTogetherFromItsPieces() throws Exception {
-        Threads.Outcome outcome = call(new byte[1]);
+        Outcome outcome = call(new byte[1]);
         node.next(Call.class);
         node.hear(new Piece(outcome.thread(), true, new byte[] {1, 2}));
         node.hear(new Piece(outcome.thread(), false, new byte[] {3}));
@@ -77,7 +77,7 @@ class PiecesTest {
 
     @Test
     void aPeerThatTakesNothingFailsTheThreadAndIsToldToDropItsPieces() throws Exception {
-        Threads.Outcome outcome = call(large);
+        Outcome outcome = call(large);
 
         assertThat(LoneNode.ended(outcome).thrown()).isInstanceOf(ThreadFailedError.class);
         Piece last;

@@ -64,7 +64,7 @@ class StartQueueTest {
                 }
                 assertThat(wiring.origin.admits()).as("a newcomer may pass").isFalse();
                 wiring.origin.queued(1_000);
-                dead.thread = null;
+                dead.detachThread();
                 dead.kill("by the test");
             });
             last.join();

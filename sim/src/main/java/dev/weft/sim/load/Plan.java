@@ -1,7 +1,7 @@
 package dev.weft.sim.load;
 
 import dev.weft.model.ThreadId;
-import dev.weft.thread.Threads;
+import dev.weft.thread.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ public final class Plan {
     @Nullable
     ThreadId thread;
 
-    Threads.@Nullable Outcome outcome;
+    @Nullable
+    Outcome outcome;
 
     Plan(int id, boolean ordinary) {
         this.id = id;

@@ -8,7 +8,7 @@ import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
 import dev.weft.thread.Application;
-import dev.weft.thread.Threads;
+import dev.weft.thread.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -188,7 +188,7 @@ public final class Workload {
 
     public void afterEvent() {
         for (int i = ending.size() - 1; i >= 0; i--) {
-            Threads.Outcome outcome = ending.get(i).outcome;
+            Outcome outcome = ending.get(i).outcome;
             if (outcome != null && outcome.isDone()) {
                 end(ending.remove(i), outcome.thrown());
             }

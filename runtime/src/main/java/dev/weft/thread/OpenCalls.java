@@ -1,0 +1,72 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that one thread has open on one member, outgoing and incoming. Guarded by the loop lock. */
+final class OpenCalls {
+    /** The innermost operation that began here and has not ended. Its own thread writes it without the lock. */
+    @Nullable
+    PendingCall pending;
+
+    /** The object of the latest operation that began or arrived here. */
+    @Nullable
+    Ref latestTarget;
+
+    /** The innermost call that has left for another member. */
+    @Nullable
+    Outcall outcall;
+
+    /** A call that has arrived, and that the Java thread has not yet taken up. */
+    Message.@Nullable Call incoming;
+
+    /** The member that made the latest incoming call. */
+    long caller;
+
+    long calledNanos;
+
+    /** How long the thread waited for this member to join. Its next call counts that as its own time. */
+    int waitedMillis;
+
+    /** The application's thread-local context that the head has brought, or is about to take away. */
+    byte[] context = Reply.EMPTY;
+
+    void waitedToJoin(int millis) {
+        waitedMillis = millis;
+    }
+
+    void begin(PendingCall call) {
+        pending = call;
+        waitedMillis = 0;
+    }
+
+    void end(PendingCall call) {
+        pending = call.outer;
+    }
+
+    Outcall push(long target, int footprint, int footprintBefore, boolean enters) {
+        Outcall call = new Outcall(target, outcall, footprint, footprintBefore, enters);
+        outcall = call;
+        return call;
+    }
+
+    /** The call has returned or failed. A callback of it that was not taken up is dropped. */
+    void pop(Outcall call) {
+        outcall = call.outer;
+        incoming = null;
+    }
+
+    void receive(long from, Message.Call call, long nowNanos) {
+        incoming = call;
+        caller = from;
+        calledNanos = nowNanos;
+    }
+
+    void clearIncoming() {
+        incoming = null;
+    }
+
+    void setContext(byte[] captured) {
+        context = captured;
+    }
+}

@@ -14,7 +14,7 @@ import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
 import dev.weft.spi.ContextCarrier;
-import dev.weft.store.LogStore;
+import dev.weft.store.log.LogStore;
 import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;

@@ -1,8 +1,8 @@
 package dev.weft.replication;
 
 import dev.weft.model.Stamp;
-import dev.weft.store.Change;
 import dev.weft.store.Store;
+import dev.weft.store.table.Change;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.placement.Report;
 import dev.weft.placement.Report.Kind;
-import dev.weft.store.Change;
+import dev.weft.store.table.Change;
 import dev.weft.wire.In;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

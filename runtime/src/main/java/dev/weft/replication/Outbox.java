@@ -6,7 +6,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.placement.Report;
-import dev.weft.store.Change;
+import dev.weft.store.table.Change;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,8 +1,8 @@
 package dev.weft.replication;
 
 import dev.weft.model.Stamp;
-import dev.weft.store.Change;
 import dev.weft.store.Store;
+import dev.weft.store.table.Change;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard, whatever its role. */

@@ -1,7 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.model.Ref;
-import dev.weft.store.Patch;
+import dev.weft.store.delta.Patch;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

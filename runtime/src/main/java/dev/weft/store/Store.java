@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.store.table.Change;
 import dev.weft.wire.Out;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +120,7 @@ public interface Store {
          */
         void write(long stamp, Ref ref, byte @Nullable [] value, Change change);
 
-        /** As {@link #write}, with a {@link Patch} of the value. One that does not fit is an IllegalArgumentException. */
+        /** As {@link #write}, with a {@code Patch} of the value. One that does not fit is an IllegalArgumentException. */
         void patch(long stamp, Ref ref, byte[] patch, Change change);
 
         /** Says that this change is about to be applied. Only speed depends on it. */

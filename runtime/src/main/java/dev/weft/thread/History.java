@@ -1,6 +1,6 @@
 package dev.weft.thread;
 
-import dev.weft.store.Patch;
+import dev.weft.store.delta.Patch;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;

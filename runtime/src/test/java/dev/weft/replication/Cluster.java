@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
-import dev.weft.store.MemoryDisk;
+import dev.weft.store.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Layout;
-import dev.weft.store.Patch;
+import dev.weft.store.delta.Patch;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;

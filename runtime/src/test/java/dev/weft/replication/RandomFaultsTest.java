@@ -4,7 +4,7 @@ import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.weft.store.MemoryDisk;
+import dev.weft.store.disk.MemoryDisk;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;

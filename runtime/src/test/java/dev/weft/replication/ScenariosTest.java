@@ -8,7 +8,7 @@ import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
-import dev.weft.store.MemoryDisk;
+import dev.weft.store.disk.MemoryDisk;
 import dev.weft.wire.Bytes;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

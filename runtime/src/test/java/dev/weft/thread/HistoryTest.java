@@ -3,7 +3,7 @@ package dev.weft.thread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Stamp;
-import dev.weft.store.Patch;
+import dev.weft.store.delta.Patch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
-import dev.weft.store.Patch;
+import dev.weft.store.delta.Patch;
 import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

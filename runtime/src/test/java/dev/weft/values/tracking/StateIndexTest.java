@@ -3,7 +3,7 @@ package dev.weft.values.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.StateEdit;
-import dev.weft.store.Patch;
+import dev.weft.store.delta.Patch;
 import dev.weft.values.Codecs;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.wire.Out;

@@ -9,7 +9,7 @@ import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
-import dev.weft.store.MemoryDisk;
+import dev.weft.store.disk.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

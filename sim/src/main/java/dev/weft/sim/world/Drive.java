@@ -1,6 +1,6 @@
 package dev.weft.sim.world;
 
-import dev.weft.store.MemoryDisk;
+import dev.weft.store.disk.MemoryDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

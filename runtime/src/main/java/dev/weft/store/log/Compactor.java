@@ -1,0 +1,134 @@
+package dev.weft.store.log;
+
+import dev.weft.loop.Loop;
+import dev.weft.store.delta.Slice;
+import dev.weft.store.table.TableScan;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the log by appending a snapshot of whichever copy reaches furthest back, so that the oldest files can go.
+ *
+ * <p>It writes one chunk for each commit, which costs no commit of its own under load and keeps it going when idle. If
+ * others write more than that, it matches them twice over, in short steps between the loop's other work.
+ */
+final class Compactor {
+    private static final long LOOK_AGAIN_NANOS = 1_000_000_000;
+
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final Loop loop;
+    private final Log log;
+    private final Contents contents;
+    private final int chunkBytes;
+
+    private final Out chunk = new Out(0);
+
+    private @Nullable Snapshot snapshot;
+
+    /** After finding nothing to do, it does not look again before this position or this time. */
+    private long quietUntil;
+
+    private long quietUntilNanos;
+
+    /** The log position after this class's last record. All that follows is others'. */
+    private long seen;
+
+    private long creditBytes;
+    private boolean stepDue;
+
+    private record Snapshot(int shard, CopyState copy, TableScan scan, long base) {}
+
+    Compactor(Loop loop, Log log, Contents contents, int chunkBytes) {
+        this.loop = loop;
+        this.log = log;
+        this.contents = contents;
+        this.chunkBytes = chunkBytes;
+        this.seen = log.appended();
+    }
+
+    void committed() {
+        long others = log.appended() - seen;
+        seen = log.appended();
+        if (seen < quietUntil && loop.nanoTime() - quietUntilNanos < 0) {
+            return;
+        }
+        creditBytes = Math.max(creditBytes, 0) + 2 * others;
+        if (!stepDue) {
+            step();
+        }
+        if (others == 0) {
+            log.commit();
+            log.awaitCommits();
+        }
+    }
+
+    private void step() {
+        stepDue = false;
+        long limit = log.appended() + STEP_BYTES;
+        do {
+            advance();
+        } while (owesMore() && log.appended() < limit);
+        if (owesMore()) {
+            stepDue = true;
+            loop.schedule(0, this::step); // a posted task would run in the same hold of the lock
+        }
+    }
+
+    private boolean owesMore() {
+        return creditBytes > 0 && log.failure() == null && !log.full();
+    }
+
+    private void advance() {
+        long before = log.appended();
+        if (snapshot != null && contents.copies().get(snapshot.shard) != snapshot.copy) {
+            snapshot = null;
+        }
+        if (snapshot == null) {
+            snapshot = maybeBegin();
+        }
+        if (snapshot == null) {
+            creditBytes = 0;
+            quietUntil = log.appended() + chunkBytes;
+            quietUntilNanos = loop.nanoTime() + LOOK_AGAIN_NANOS;
+        } else if (!writeChunk(snapshot)) {
+            snapshot = null;
+        }
+        seen += log.appended() - before;
+        creditBytes -= log.appended() - before;
+    }
+
+    private @Nullable Snapshot maybeBegin() {
+        long floor = contents.floor(log.appended());
+        long allowed = contents.imageBytes() * 7 / 4 + 3 * log.segments.segmentSize();
+        if (log.segments.closedBytesAfter(floor) <= allowed) {
+            return null;
+        }
+        if (contents.metaBase() == floor) {
+            contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta())));
+            return maybeBegin();
+        }
+        for (var entry : contents.copies().entrySet()) {
+            CopyState copy = entry.getValue();
+            if (copy.base == floor) {
+                long base = log.append(RecordType.SNAPSHOT, entry.getKey(), 0, Slice.of(Bytes.NONE));
+                return new Snapshot(entry.getKey(), copy, copy.scan(), base);
+            }
+        }
+        // A staged copy is the oldest, and must end first.
+        return null;
+    }
+
+    /** False if it was the last. */
+    private boolean writeChunk(Snapshot running) {
+        chunk.truncate(0);
+        boolean more = running.scan.next(chunk, chunkBytes);
+        log.append(RecordType.SNAPSHOT_CHUNK, running.shard, 0, Slice.of(chunk));
+        if (!more) {
+            log.append(RecordType.SNAPSHOT_END, running.shard, 0, Slice.of(running.copy.meta));
+            contents.rebase(running.copy, running.base);
+        }
+        return more;
+    }
+}

@@ -1,0 +1,159 @@
+package dev.weft.store.table;
+
+import dev.weft.store.delta.Rope;
+import dev.weft.store.delta.Slice;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one table's entries, each at an <em>address</em>: its size class above its index in that class.
+ *
+ * <p>A small entry is its key and its value, each after its length, {@linkplain Packing packed} in a cell of its class's {@link Slab}. A large one is
+ * on the heap, in a class of its own. The last entry of a class moves into any hole, so memory follows the live data.
+ */
+final class CellHeap {
+    /** What a key and a value may take together, and still be small. */
+    static final int MAX_SMALL = 4092 - Packing.HEADER;
+
+    private static final int INDEX_BITS = 26;
+    private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
+    private static final int GRAIN = 16;
+    private static final int LARGE = 63;
+
+    /** The cells' sizes by class, from 1. Neighbours differ by a grain, or by at most an eighth. */
+    private static final int[] SIZES = new int[LARGE];
+
+    /** The class for each number of grains. */
+    private static final byte[] CLASSES = new byte[4096 / GRAIN + 1];
+
+    static {
+        for (int grains = 1, kind = 0; grains < CLASSES.length; grains++) {
+            if (grains * GRAIN > SIZES[kind]) {
+                SIZES[kind + 1] = SIZES[kind] + Math.max(GRAIN, Integer.highestOneBit(SIZES[kind]) / 8);
+                kind++;
+            }
+            CLASSES[grains] = (byte) kind;
+        }
+    }
+
+    /** An entry that is too large for a cell. */
+    record Large(Slice key, Rope value) {}
+
+    /** Hears that the entry with that hash has a new address. */
+    interface Mover {
+        void moved(int hash, int from, int to);
+    }
+
+    private final Pages pages;
+    private final Mover mover;
+    private final @Nullable Slab[] slabs = new Slab[LARGE];
+    private final List<Large> large = new ArrayList<>();
+    private final Out packed = new Out(0);
+    private final Out moving = new Out(0);
+    private final In reader = new In(Bytes.NONE);
+
+    CellHeap(Pages pages, Mover mover) {
+        this.pages = pages;
+        this.mover = mover;
+    }
+
+    static boolean isLarge(int address) {
+        return address >>> INDEX_BITS == LARGE;
+    }
+
+    Large large(int address) {
+        return large.get(address & INDEX_MASK);
+    }
+
+    /** Appends a small entry to the buffer. */
+    void read(int address, Out into) {
+        slab(address).read(address & INDEX_MASK, packed);
+        Packing.unpack(packed, into);
+    }
+
+    int touch(int address) {
+        return isLarge(address) ? 0 : slab(address).touch(address & INDEX_MASK);
+    }
+
+    /**
+     * Writes a small entry at the address if that suits it, or else at a new one, and returns which. An address of 0
+     * suits none. A cell may be a little too large, since a length that has changed will change again.
+     */
+    int write(int address, Out entry) {
+        int room = address == 0 || isLarge(address) ? 0 : SIZES[address >>> INDEX_BITS];
+        Packing.pack(entry, packed);
+        int size = packed.size();
+        int chosen = size <= room && room <= size + size / 4 + 2 * GRAIN ? address : newCell(size);
+        slab(chosen).write(chosen & INDEX_MASK, packed);
+        return chosen;
+    }
+
+    /** Likewise, for a large entry. */
+    int write(int address, Large entry) {
+        if (isLarge(address)) {
+            large.set(address & INDEX_MASK, entry);
+            return address;
+        }
+        int chosen = address(LARGE, large.size());
+        large.add(entry);
+        return chosen;
+    }
+
+    /** Another entry may take the address, so nothing may still point to it. */
+    void free(int address) {
+        int index = address & INDEX_MASK;
+        if (isLarge(address)) {
+            Large last = large.removeLast();
+            if (index < large.size()) {
+                large.set(index, last);
+                mover.moved(Table.hash(last.key.array(), 0, last.key.length()), address(LARGE, large.size()), address);
+            }
+            return;
+        }
+        Slab slab = slab(address);
+        int last = slab.size() - 1;
+        if (index < last) {
+            slab.read(last, packed);
+            slab.write(index, packed);
+            moving.truncate(0);
+            Packing.unpack(packed, moving);
+            mover.moved(Table.hash(reader.reset(moving.array(), 0, moving.size())), address - index + last, address);
+        }
+        slab.pop();
+    }
+
+    void clear() {
+        large.clear();
+        for (Slab slab : slabs) {
+            if (slab != null) {
+                slab.clear();
+            }
+        }
+    }
+
+    private int newCell(int size) {
+        int kind = CLASSES[(size + GRAIN - 1) / GRAIN];
+        Slab slab = slabs[kind];
+        if (slab == null) {
+            slab = new Slab(pages, SIZES[kind]);
+            slabs[kind] = slab;
+        }
+        return address(kind, slab.push());
+    }
+
+    private Slab slab(int address) {
+        return Objects.requireNonNull(slabs[address >>> INDEX_BITS]);
+    }
+
+    private static int address(int kind, int index) {
+        if (index > INDEX_MASK) {
+            throw new OutOfMemoryError("a shard has over " + INDEX_MASK + " objects of about one size");
+        }
+        return kind << INDEX_BITS | index;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.weft.store.table;
+
+import java.util.Arrays;
+
+/**
+ * Brings the entries that are about to be read or changed into the processor's cache. One search is a chain of four
+ * misses, each of which waits for the last; taking each step for many keys at once lets the misses overlap.
+ */
+public final class Lookahead {
+    private static final int MOST = 64;
+
+    private final Table[] tables = new Table[MOST];
+    private final Bucket[] buckets = new Bucket[MOST];
+    private final int[] hashes = new int[MOST];
+    private int size;
+
+    @SuppressWarnings("unused") // keeps the compiler from dropping the reads
+    private long sink;
+
+    public void add(Table table, int hash) {
+        tables[size] = table;
+        hashes[size++] = hash;
+        if (size == MOST) {
+            fetch();
+        }
+    }
+
+    public void fetch() {
+        if (size > 0) {
+            fetchAll();
+        }
+    }
+
+    private void fetchAll() {
+        long sum = 0;
+        for (int i = 0; i < size; i++) {
+            buckets[i] = tables[i].bucket(hashes[i]);
+        }
+        for (int i = 0; i < size; i++) {
+            sum += buckets[i].touch(hashes[i]);
+        }
+        for (int i = 0; i < size; i++) {
+            int slot = buckets[i].first(hashes[i]);
+            sum += slot < 0 ? 0 : tables[i].cells.touch(buckets[i].address(slot));
+        }
+        Arrays.fill(tables, 0, size, null);
+        sink = sum;
+        size = 0;
+    }
+}

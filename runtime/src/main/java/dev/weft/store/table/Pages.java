@@ -1,0 +1,41 @@
+package dev.weft.store.table;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/**
+ * A store's memory outside the heap, in pages of one size. It grows as needed, and a page that is given back is used
+ * again. Recovery fills tables on several threads, so any thread may call it.
+ */
+public final class Pages {
+    static final int BYTES = 16 << 10;
+
+    private static final int MAX_BLOCK_PAGES = 256;
+
+    /** A range of a block. */
+    record Page(ByteBuffer block, int offset) {}
+
+    private final ArrayDeque<Page> free = new ArrayDeque<>();
+    private int count;
+
+    synchronized Page take() {
+        if (free.isEmpty()) {
+            int pages = Math.clamp(count / 8, 1, MAX_BLOCK_PAGES);
+            ByteBuffer block = ByteBuffer.allocateDirect(pages * BYTES);
+            for (int i = 0; i < pages; i++) {
+                free.add(new Page(block, i * BYTES));
+            }
+            count += pages;
+        }
+        return free.removeFirst();
+    }
+
+    synchronized void giveBack(Page page) {
+        free.addFirst(page);
+    }
+
+    /** All that it has taken from the system, in use or not. */
+    public synchronized long bytes() {
+        return (long) count * BYTES;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.weft.store.table;
+
+import dev.weft.wire.Out;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A stack of cells of one size, outside the heap. Its owner fills each hole with the last cell, so it has no gaps. */
+final class Slab {
+    private static final int CACHE_LINE = 64;
+    private static final int MAX_TOUCHED_BYTES = 8 * CACHE_LINE;
+
+    final int cellBytes;
+
+    private final Pages pages;
+    private final int cellsPerPage;
+
+    /** Its pages, with no object to follow for each. */
+    private ByteBuffer[] blocks = new ByteBuffer[1];
+
+    private int[] offsets = new int[1];
+    private int pageCount;
+    private int size;
+
+    Slab(Pages pages, int cellBytes) {
+        this.pages = pages;
+        this.cellBytes = cellBytes;
+        this.cellsPerPage = Pages.BYTES / cellBytes;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Adds a cell that holds anything, and returns its index. */
+    int push() {
+        if (size == pageCount * cellsPerPage) {
+            if (pageCount == blocks.length) {
+                blocks = Arrays.copyOf(blocks, 2 * pageCount);
+                offsets = Arrays.copyOf(offsets, 2 * pageCount);
+            }
+            Pages.Page page = pages.take();
+            blocks[pageCount] = page.block();
+            offsets[pageCount++] = page.offset();
+        }
+        return size++;
+    }
+
+    void pop() {
+        if (--size == (pageCount - 1) * cellsPerPage) {
+            giveBackPage();
+        }
+    }
+
+    void clear() {
+        size = 0;
+        while (pageCount > 0) {
+            giveBackPage();
+        }
+    }
+
+    /** Replaces what the buffer holds with the whole cell. */
+    void read(int index, Out into) {
+        int page = index / cellsPerPage;
+        into.truncate(0);
+        into.reserve(cellBytes);
+        blocks[page].get(offset(page, index), into.array(), 0, cellBytes);
+        into.truncate(cellBytes);
+    }
+
+    void write(int index, Out from) {
+        int page = index / cellsPerPage;
+        blocks[page].put(offset(page, index), from.array(), 0, from.size());
+    }
+
+    /** Reads the cell's cache lines, without waiting for any of them. */
+    int touch(int index) {
+        int page = index / cellsPerPage;
+        ByteBuffer block = blocks[page];
+        int from = offset(page, index);
+        int last = from + Math.min(cellBytes, MAX_TOUCHED_BYTES) - 1;
+        int sum = block.get(last);
+        for (int at = from; at < last; at += CACHE_LINE) {
+            sum += block.get(at);
+        }
+        return sum;
+    }
+
+    private int offset(int page, int index) {
+        return offsets[page] + (index - page * cellsPerPage) * cellBytes;
+    }
+
+    private void giveBackPage() {
+        pageCount--;
+        pages.giveBack(new Pages.Page(blocks[pageCount], offsets[pageCount]));
+    }
+}

@@ -1,0 +1,151 @@
+package dev.weft.store.table;
+
+import dev.weft.model.Ref;
+import dev.weft.store.delta.Slice;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Keys to values, by extendible hashing: the top bits of a key's hash pick a bucket, and a crowded bucket splits alone.
+ * So there is no rehash of the whole, and the table can be read in hash order while it changes. The buckets hold only
+ * numbers, and the entries are in {@link CellHeap}, so the collector has next to nothing to trace.
+ */
+public final class Table {
+    /** One more than the largest unsigned hash. */
+    static final long HASHES = 1L << 32;
+
+    private static final int MAX_DEPTH = 20;
+
+    final CellHeap cells;
+
+    /** All reading and changing by key goes through it. */
+    public final Cursor cursor;
+
+    private Bucket[] directory = {new Bucket(0)};
+    private int depth;
+    private int buckets = 1;
+    private long size;
+    private long bytes;
+
+    public Table(Pages pages) {
+        cells = new CellHeap(pages, (hash, from, to) -> bucket(hash).moved(hash, from, to));
+        cursor = new Cursor(this, cells);
+    }
+
+    /** Part of the stored format. Mixed again because the refs of one shard share the top bits of their own hash. */
+    static int hash(byte[] key, int offset, int length) {
+        return hash(Ref.hash(key, offset, offset + length));
+    }
+
+    /** The hash of the key that comes next, after its length. */
+    public static int hash(In in) {
+        int length = in.count();
+        return hash(in.array(), in.skip(length), length);
+    }
+
+    public static int hash(long refHash) {
+        return (int) (((refHash ^ refHash >>> 32) * 0x9E3779B97F4A7C15L) >>> 32);
+    }
+
+    public long size() {
+        return size;
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /** No less than a scan of the table takes in the log. */
+    public long imageBytes() {
+        return bytes + 4 * size + 128L * buckets;
+    }
+
+    Bucket bucket(int hash) {
+        return directory[index(hash)];
+    }
+
+    /** For the cursor, as is {@link #count}. */
+    void add(int hash, int address) {
+        Bucket bucket = bucket(hash);
+        bucket.add(hash, address);
+        if (bucket.crowded()) {
+            splitTo(hash, bucket.depth + 1);
+        }
+    }
+
+    void count(int moreEntries, int moreBytes) {
+        size += moreEntries;
+        bytes += moreBytes;
+    }
+
+    public List<Ref> refs(byte[] prefix) {
+        return refs(prefix, 0, 1);
+    }
+
+    /** Those whose hashes lie in one of that many equal ranges. */
+    public List<Ref> refs(byte[] prefix, int part, int parts) {
+        long from = HASHES * part / parts;
+        long to = HASHES * (part + 1) / parts;
+        List<Ref> refs = new ArrayList<>();
+        Out cell = new Out();
+        for (long next = from; next < to; ) {
+            Bucket bucket = bucket((int) next);
+            for (long entry : bucket.inHashOrder()) {
+                long hash = entry >>> Integer.SIZE;
+                if (hash >= from && hash < to) {
+                    Slice key = key((int) entry, cell);
+                    if (key.length() >= prefix.length
+                            && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix))) {
+                        refs.add(new Ref(key.toBytes()));
+                    }
+                }
+            }
+            next = (next | ((HASHES >>> bucket.depth) - 1)) + 1;
+        }
+        return refs;
+    }
+
+    /** Splits the hash's bucket until it is that deep. */
+    void splitTo(int hash, int wanted) {
+        for (Bucket bucket = bucket(hash); bucket.depth < Math.min(wanted, MAX_DEPTH); bucket = bucket(hash)) {
+            if (bucket.depth == depth) {
+                Bucket[] doubled = new Bucket[directory.length * 2];
+                Arrays.setAll(doubled, i -> directory[i / 2]);
+                directory = doubled;
+                depth++;
+            }
+            int width = 1 << (depth - bucket.depth);
+            int first = index(hash) & -width;
+            Bucket[] halves = bucket.split();
+            Arrays.fill(directory, first, first + width / 2, halves[0]);
+            Arrays.fill(directory, first + width / 2, first + width, halves[1]);
+            buckets++;
+        }
+    }
+
+    /** Empties the table. The collector would not give its pages back. */
+    public void clear() {
+        cells.clear();
+        directory = new Bucket[] {new Bucket(0)};
+        depth = 0;
+        buckets = 1;
+        size = 0;
+        bytes = 0;
+    }
+
+    private Slice key(int address, Out cell) {
+        if (CellHeap.isLarge(address)) {
+            return cells.large(address).key();
+        }
+        cell.truncate(0);
+        cells.read(address, cell);
+        return Slice.read(new In(cell.array()));
+    }
+
+    private int index(int hash) {
+        return (int) (Integer.toUnsignedLong(hash) >>> (32 - depth));
+    }
+}

@@ -1,0 +1,248 @@
+package dev.weft.store.table;
+
+import static dev.weft.store.log.Rig.bytes;
+import static dev.weft.store.log.Rig.put;
+import static dev.weft.store.log.Rig.ref;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.weft.model.Ref;
+import dev.weft.store.Store;
+import dev.weft.store.delta.Patch;
+import dev.weft.store.disk.MemoryDisk;
+import dev.weft.store.log.Rig;
+import dev.weft.wire.Allocation;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+public class TableTest {
+    private final Random random = new Random(1);
+    private final Store store = new Rig(new MemoryDisk()).store;
+    private final Store.Copy copy = store.create(0);
+    private final Store.Copy backup = store.create(2);
+
+    TableTest() throws IOException {}
+
+    /** The value with a few bytes replaced, inserted or removed; or something else altogether. */
+    public static byte[] mutate(Random random, byte[] old) {
+        if (random.nextInt(12) == 0) {
+            return null;
+        }
+        if (old == null || random.nextInt(12) == 0) {
+            return bytes(random, random.nextInt(random.nextInt(40) == 0 ? 9000 : 200));
+        }
+        int at = random.nextInt(old.length + 1);
+        int removed = random.nextInt(Math.min(20, old.length - at) + 1);
+        return splice(old, at, removed, bytes(random, random.nextBoolean() ? removed : random.nextInt(20)));
+    }
+
+    private static byte[] splice(byte[] old, int at, int removed, byte[] added) {
+        return new Out()
+                .raw(old, 0, at)
+                .raw(added, 0, added.length)
+                .raw(old, at + removed, old.length - at - removed)
+                .toBytes();
+    }
+
+    @Test
+    void agreesWithAMap() {
+        Map<Ref, byte[]> model = new HashMap<>();
+        for (int i = 0; i < 200_000; i++) {
+            Ref ref = ref(random.nextInt(5000));
+            assertThat(Arrays.equals(copy.read(ref), model.get(ref))).isTrue();
+            assertThat(Arrays.equals(backup.read(ref), model.get(ref))).isTrue();
+            putInBoth(ref, model.compute(ref, (_, old) -> mutate(random, old)));
+        }
+        assertThat(new HashSet<>(copy.refs(Ref.prefix("T")))).isEqualTo(model.keySet());
+        assertThat(copy.refs(Ref.prefix("U"))).isEmpty();
+        for (int parts : new int[] {3, 128}) {
+            List<Ref> inParts = new ArrayList<>();
+            for (int part = 0; part < parts; part++) {
+                inParts.addAll(copy.refs(Ref.prefix("T"), part, parts));
+            }
+            assertThat(inParts).isEqualTo(copy.refs(Ref.prefix("T")));
+        }
+        assertThat(copy.size()).isEqualTo(model.size());
+        model.keySet().forEach(ref -> put(copy, ref, null));
+        assertThat(copy.bytes()).isZero();
+    }
+
+    private byte[] putInBoth(Ref ref, byte[] value) {
+        byte[] change = put(copy, ref, value);
+        backup.apply(copy.stamp(), change, 0, change.length);
+        return change;
+    }
+
+    @Test
+    void keysWithOneHashAndKeysOfAnyLengthStayApart() {
+        Map<Integer, Ref> byHash = new HashMap<>();
+        List<Ref> refs = new ArrayList<>(List.of(Ref.of("T", "x".repeat(4096)), Ref.of("T", "x".repeat(4000))));
+        for (int key = 0; refs.size() < 10; key++) {
+            Ref twin = byHash.put(Table.hash(ref(key).hash()), ref(key));
+            if (twin != null) {
+                refs.addAll(List.of(twin, ref(key)));
+            }
+        }
+        Map<Ref, byte[]> model = new HashMap<>();
+        for (int i = 0; i < 5000; i++) {
+            Ref changed = refs.get(random.nextInt(refs.size()));
+            putInBoth(changed, model.compute(changed, (_, old) -> mutate(random, old)));
+            assertThat(refs).allMatch(ref -> Arrays.equals(backup.read(ref), model.get(ref)));
+        }
+    }
+
+    @Test
+    void memoryFollowsTheLiveDataAsValuesGrowAndCopiesGo() {
+        for (int length = 20; length <= 200; length += 20) {
+            for (int key = 0; key < 20_000; key++) {
+                put(copy, ref(key), bytes(random, length));
+            }
+        }
+        long taken = store.offHeapBytes();
+        assertThat(taken).isBetween(copy.bytes(), copy.bytes() * 5 / 4);
+        store.drop(0);
+        for (int key = 0; key < 20_000; key++) {
+            put(backup, ref(key), bytes(random, 200));
+        }
+        assertThat(store.offHeapBytes()).isEqualTo(taken);
+    }
+
+    @Test
+    void aLargeValueTakesAnyEditsAtTheCostOfTheEdits() {
+        byte[] value = bytes(random, 1 << 20);
+        Table table = new Table(new Pages());
+        new Change().write(table, ref(0), value);
+        put(copy, ref(0), value);
+        for (int i = 0; value.length > 0; i++) {
+            int at = random.nextInt(value.length);
+            int removed = i > 300 ? value.length - at : random.nextInt(Math.min(value.length - at, 1 << (i % 15)) + 1);
+            value = splice(value, at, removed, bytes(random, i > 300 ? 0 : random.nextInt(1 << (i % 15))));
+            byte[] change = put(copy, ref(0), value);
+            long allocated = Allocation.of(() -> Change.apply(table, change, 0, change.length, false));
+            assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
+            assertThat(Arrays.equals(table.cursor.seek(ref(0)).copyOfValue(), value))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void changingASmallValueAllocatesNextToNothing() {
+        Table primary = new Table(new Pages());
+        Table other = new Table(new Pages());
+        Change change = new Change();
+        Ref ref = ref(0);
+        byte[] value = bytes(random, 200);
+        long allocated = Allocation.of(() -> {
+            for (int i = 0; i < 100_000; i++) {
+                value[i % value.length]++;
+                change.write(primary, ref, value);
+                Change.apply(other, change.head().array(), 0, change.length(), false);
+            }
+        });
+        // Each side makes a checksum's state, unless the compiler spares it that.
+        assertThat(allocated / 100_000).isLessThan(50);
+        assertThat(other.cursor.seek(ref).copyOfValue()).isEqualTo(value);
+    }
+
+    @Test
+    void smallEditsGiveSmallChanges() {
+        byte[] small = bytes(random, 200);
+        putInBoth(ref(0), small);
+        assertChangeUnder(40, splice(splice(small, 10, 1, bytes(random, 1)), 100, 8, bytes(random, 8)));
+
+        byte[] large = bytes(random, 10 << 20);
+        putInBoth(ref(0), large);
+        large[5_000_000]++;
+        assertChangeUnder(50, large);
+        large[3]++;
+        large = splice(large, 7_000_000, 0, bytes(random, 100));
+        assertChangeUnder(160, large);
+        large = splice(splice(large, 9_000_000, 0, bytes(random, 33)), 1_000_000, 77, new byte[0]);
+        assertChangeUnder(100, large);
+    }
+
+    @Test
+    void aQueueOfNumbersThatMovesOnGivesASmallChange() {
+        Out numbers = new Out();
+        for (long i = 0; i <= 100_000; i++) {
+            numbers.i64(i);
+        }
+        putInBoth(ref(0), Arrays.copyOfRange(numbers.array(), 0, 800_000));
+        assertChangeUnder(100, Arrays.copyOfRange(numbers.array(), 8, 800_008));
+    }
+
+    private void assertChangeUnder(int limit, byte[] value) {
+        assertThat(putInBoth(ref(0), value).length).isLessThan(limit);
+        assertThat(Arrays.equals(backup.read(ref(0)), value)).isTrue();
+    }
+
+    @Test
+    void aChangeAgainstAnotherValueIsRefused() {
+        byte[] value = bytes(random, 200);
+        put(copy, ref(0), value);
+        value[0]++;
+        byte[] change = put(copy, ref(0), value);
+        long appended = store.appended();
+        assertThatIllegalArgumentException().isThrownBy(() -> copy.apply(9, change, 0, change.length));
+        assertThat(copy.stamp()).isEqualTo(2);
+        assertThat(store.appended()).isEqualTo(appended);
+    }
+
+    @Test
+    void aPatchThatDoesNotFitChangesNothing() {
+        for (int length : new int[] {200, 200_000}) {
+            byte[] value = bytes(random, length);
+            put(copy, ref(0), value);
+            byte[] longer = splice(value, length, 0, bytes(random, 20));
+            String before = Rig.describe(copy);
+            for (Ref ref : List.of(ref(0), ref(1))) {
+                assertThatIllegalArgumentException()
+                        .isThrownBy(() -> copy.patch(9, ref, Patch.between(longer, longer), new Change()));
+            }
+            assertThat(Rig.describe(copy)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aCopyTakenUnderWritesEqualsItsSource() {
+        for (int i = 0; i < 1000; i++) {
+            put(copy, ref(i), bytes(random, i < 20 ? 30_000 : 100));
+        }
+        Store.Staged staged = store.stage(1);
+        Store.Scan scan = copy.scan();
+        for (boolean more = true; more; ) {
+            Out chunk = new Out();
+            more = scan.next(chunk, 1000);
+            assertThat(chunk.size()).isLessThan(1050);
+            staged.install(chunk.array(), 0, chunk.size());
+            for (int i = 0; i < 10; i++) {
+                Ref ref = ref(random.nextInt(i == 0 ? 20 : 4000));
+                byte[] change = put(copy, ref, mutate(random, copy.read(ref)));
+                staged.apply(copy.stamp(), change, 0, change.length);
+            }
+        }
+        assertThat(Rig.describe(staged.commit(new byte[0]))).isEqualTo(Rig.describe(copy));
+    }
+
+    @Test
+    void aChunkThatOvertookAChangeIsRefused() {
+        put(copy, ref(0), new byte[100]);
+        Store.Staged staged = store.stage(1);
+        Store.Scan scan = copy.scan();
+        Out chunk = new Out();
+        scan.next(chunk, 10);
+        staged.install(chunk.array(), 0, chunk.size());
+        put(copy, ref(1), new byte[1]);
+        chunk.truncate(0);
+        scan.next(chunk, 10);
+        assertThatIllegalArgumentException().isThrownBy(() -> staged.install(chunk.array(), 0, chunk.size()));
+    }
+}

@@ -16,6 +16,13 @@ final class ChangeReports {
         }
     }
 
+    static void changingUnknown() {
+        Frame frame = Barrier.isArmed() ? ObjectSpace.frame() : null;
+        if (frame != null) {
+            frame.changing(null);
+        }
+    }
+
     /** A view, an iterator or a wrapper changes what lies behind it. A body's own fields are reported by name. */
     private static void report(Frame frame, Object target) {
         if (Identity.of(target) != null) {

@@ -350,20 +350,7 @@ public final class Hooks {
 
     /** Before a store into the target. Gives what to pass to {@link #changed}. */
     public static @Nullable Object changing(@Nullable Object target) {
-        Object again = admit(target);
-        if (Tracking.any) {
-            Tracking.changing(target);
-            return target;
-        }
-        return again;
-    }
-
-    private static @Nullable Object admit(@Nullable Object target) {
-        boolean admitted = Parts.any && target != null && !PartType.isIgnored(target) && Parts.changing(target);
-        if (Barrier.armed != 0) {
-            ChangeReports.changing(target);
-        }
-        return admitted ? null : target;
+        return Barrier.isOn() ? Stores.before(target) : target;
     }
 
     /** Before a call that may change the target. The thread may stop inside, so it always looks again. */
@@ -376,49 +363,60 @@ public final class Hooks {
     /** As {@link #changingByCall}, for a call that changes a map or a set under this key alone. */
     public static @Nullable Object changingKey(@Nullable Object table, @Nullable Object key) {
         Workers.changing(table);
-        admit(table);
-        if (Tracking.any) {
-            Tracking.changingKey(table, key);
+        if (Barrier.isOn()) {
+            Stores.beforeKey(table, key);
         }
         return table;
     }
 
     public static void changedKey(@Nullable Object table, @Nullable Object key) {
-        lookAgain(table);
-        if (Tracking.any) {
-            Tracking.changingKey(table, key);
+        if (Barrier.isOnNow()) {
+            Stores.afterKey(table, key);
         }
     }
 
     /** Before a call that may change what no operand shows: a collector's container, or whatever native code is given. */
     public static void changingUnseen() {
-        if (Tracking.any) {
+        if (Barrier.isOn()) {
+            Parts.changingUnseen();
             Tracking.changingUnseen();
         }
     }
 
-    public static void changed(@Nullable Object target) {
-        lookAgain(target);
-        if (Tracking.any) {
-            Tracking.changing(target);
+    /** Before and after a call that may change any array. */
+    public static void changingUnknown() {
+        if (Barrier.isOnNow()) {
+            Tracking.changingUnseen();
+            ChangeReports.changingUnknown();
         }
     }
 
-    private static void lookAgain(@Nullable Object target) {
-        if (Parts.any && target != null && !PartType.isStillIgnored(target)) {
-            Parts.changing(target);
+    /** Before the JDK is given an array or a buffer that it will fill later. */
+    public static void lending(@Nullable Object target) {
+        if (Parts.any && target != null) {
+            Parts.refuseToLend(target);
         }
-        if (Barrier.armed != 0) {
-            ChangeReports.changing(target);
+    }
+
+    /** As {@link #changing}, for a getter that stores the value, which may only be a view that it keeps at hand. */
+    public static @Nullable Object changingUnlessView(Object target, @Nullable Object value) {
+        if (Barrier.isOn() && value != null && PartType.isViewOf(target, value)) {
+            Tracking.changing(target);
+            return null;
+        }
+        return changing(target);
+    }
+
+    public static void changed(@Nullable Object target) {
+        if (Barrier.isOnNow()) {
+            Stores.after(target);
         }
     }
 
     /** Takes and gives the last target of this store, which is passed to {@link #changed} when the loop ends. */
     public static @Nullable Object changingInLoop(@Nullable Object target, @Nullable Object last) {
-        if ((Parts.any || Barrier.armed != 0 || Tracking.any) && target != last) {
-            changed(last);
-            changing(target);
-        }
+        changed(last);
+        changing(target);
         return target;
     }
 

@@ -57,7 +57,9 @@ public final class Immutables {
     private static final ClassValue<Boolean> ATOMS = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return isJdkValue(type.getName()) || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isAssignableFrom(type));
+            return isJdkValue(type.getName())
+                    || Loggers.isLogger(type)
+                    || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isAssignableFrom(type));
         }
     };
 

@@ -1,13 +1,16 @@
 package dev.weft.objects;
 
+import dev.weft.thread.Barrier;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.reflect.Fields;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.net.DatagramPacket;
 import java.nio.Buffer;
 import java.util.Collection;
+import java.util.Formatter;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +44,9 @@ final class PartType {
 
     /** Whether an object of it has ever been claimed. */
     private boolean claimed;
+
+    /** Whether every thread knows that. */
+    private volatile boolean announced;
 
     private final Class<?> type;
 
@@ -95,9 +101,35 @@ final class PartType {
         return claimed;
     }
 
-    /** Comes before an object of this class is claimed. */
+    /**
+     * Comes before an object of this class is claimed. A thread that changes one meanwhile has either finished the change
+     * before the fence, or looks at the flags after it.
+     */
     void claiming() {
-        claimed = isChangeable;
+        if (!announced) {
+            claimed = isChangeable;
+            Barrier.switchOn();
+            if (isChangeable) {
+                Barrier.fenceAllThreads();
+            }
+            announced = true;
+        }
+    }
+
+    /**
+     * Whether the value is a collection with no data of its own, which only shows the target. Whoever keeps one in a field of
+     * the target has changed nothing that a save could lose.
+     */
+    static boolean isViewOf(Object target, Object value) {
+        Class<?> type = value.getClass();
+        List<Field> own = fields(type).stream()
+                .filter(field -> field.getDeclaringClass().getClassLoader() != null
+                        || !Modifier.isAbstract(field.getDeclaringClass().getModifiers()))
+                .toList();
+        return !own.isEmpty()
+                && own.stream()
+                        .allMatch(
+                                field -> Modifier.isFinal(field.getModifiers()) && Fields.read(field, value) == target);
     }
 
     /** Whether {@code get} or {@code next} changes the value. */
@@ -121,6 +153,9 @@ final class PartType {
     /** A view never changes what it shows, so the field is final. Other collections keep their arrays to themselves. */
     private static boolean isBacking(Field field) {
         Class<?> owner = field.getDeclaringClass();
+        if (owner == DatagramPacket.class || owner == Formatter.class) {
+            return field.getType() == byte[].class || field.getType() == Appendable.class;
+        }
         if (owner.getClassLoader() != null || !Modifier.isFinal(field.getModifiers())) {
             return false;
         }

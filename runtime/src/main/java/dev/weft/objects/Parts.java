@@ -87,6 +87,11 @@ final class Parts {
         /** Whether a walk has met all its parts. */
         private volatile boolean walked;
 
+        /** Whether the JDK may have attached a part unseen since the last walk began, and how many are under way. */
+        private volatile boolean changed;
+
+        private final AtomicInteger walking = new AtomicInteger();
+
         /** Claims that no walk from this one on has met are over. */
         private volatile long oldestWalk;
 
@@ -140,10 +145,19 @@ final class Parts {
 
     /** Comes before a task runs that may hold parts which the body has gained since its last save. */
     static void claimNew(Identity identity) {
-        boolean walked = identity.owner != null || identity.constructing;
         watch(identity);
-        if (walked) {
-            saving(identity);
+        Owner owner = identity.owner;
+        if (owner != null && (owner.changed || owner.walking.get() > 0 || identity.constructing)) {
+            claimAll(identity, owner);
+        }
+    }
+
+    /** The calling code may change a part, and no hook will say which. */
+    static void changingUnseen() {
+        Frame frame = any ? ObjectSpace.frame() : null;
+        Owner owner = frame == null || !frame.hasBody() ? null : Identity.require(frame.body()).owner;
+        if (owner != null) {
+            owner.changed = true;
         }
     }
 
@@ -298,8 +312,14 @@ final class Parts {
     private static long claimAll(Identity identity, Owner owner) {
         Object body = Objects.requireNonNull(identity.body);
         Walk walk = new Walk(owner, owner.walks.incrementAndGet());
-        for (Root root : ROOTS.get(body.getClass())) {
-            walk.claimFrom(root.getter.apply(body), root.mask);
+        owner.walking.incrementAndGet();
+        try {
+            owner.changed = false;
+            for (Root root : ROOTS.get(body.getClass())) {
+                walk.claimFrom(root.getter.apply(body), root.mask);
+            }
+        } finally {
+            owner.walking.decrementAndGet();
         }
         owner.walked = true;
         return walk.number;
@@ -412,6 +432,22 @@ final class Parts {
         }
     }
 
+    /** Nobody would see the JDK's later changes to a part. */
+    static void refuseToLend(Object target) {
+        Claim claim = CLAIMS.get(target);
+        if (claim != null && isCurrent(claim)) {
+            throw new RefusedError("A " + target.getClass().getTypeName() + " in the state of " + claim.owner.name
+                    + " was given to a class of the JDK that fills it later, so those changes would not be saved. Give it"
+                    + " an array of its own, and copy the result.");
+        }
+        for (var getter : PartType.of(target).backings) {
+            Object backing = getter.apply(target);
+            if (backing != null && backing != target) {
+                refuseToLend(backing);
+            }
+        }
+    }
+
     static boolean isClaimed(Object value) {
         return any && CLAIMS.get(value) != null;
     }
@@ -429,6 +465,9 @@ final class Parts {
                 Frame frame = Hooks.frameIn(identity);
                 if (frame != null) {
                     frame.reach(claim.fields);
+                    if (!owner.changed) {
+                        owner.changed = true;
+                    }
                     return true;
                 }
                 if (TaskRun.enterIfFor(identity)) {

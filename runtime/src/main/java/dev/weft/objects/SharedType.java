@@ -225,7 +225,7 @@ public final class SharedType {
             return value != null
                     && !(field.getType().isPrimitive() && value.equals(Fields.read(field, unused)))
                     && value.getClass() != Object.class
-                    && !Statics.isLogger(field.getType().getName())
+                    && !Loggers.isLogger(value.getClass())
                     && TOOLS.stream().noneMatch(tool -> tool.isInstance(value));
         });
     }

@@ -85,17 +85,11 @@ public final class Statics {
                 return "the thread-local " + field.getName() + " would not follow a thread from node to node. Pass the"
                         + " value as an argument, or mark the field @PerProcess.";
             }
-            if (Modifier.isStatic(field.getModifiers())
-                    && !isLogger(field.getType().getName())
-                    && !isConstant(field)) {
+            if (Modifier.isStatic(field.getModifiers()) && !Loggers.isLogger(field.getType()) && !isConstant(field)) {
                 return mutable(field.getName());
             }
         }
         return null;
-    }
-
-    public static boolean isLogger(String className) {
-        return className.endsWith("Logger") || className.endsWith(".logging.Log");
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.StateEdit;
+import dev.weft.thread.Barrier;
 import dev.weft.thread.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.identity.IdentityHashes;
@@ -41,6 +42,7 @@ final class Tracking {
             tracker = new ChangeTracker();
             identity.tracker = tracker;
             any = true;
+            Barrier.switchOn();
         }
         return values.edit(body, state, tracker, Parts.listener(identity));
     }
@@ -83,7 +85,7 @@ final class Tracking {
     }
 
     private static @Nullable ChangeTracker current() {
-        Frame frame = ObjectSpace.frame();
+        Frame frame = any ? ObjectSpace.frame() : null;
         return frame == null || !frame.hasBody() ? null : Identity.require(frame.body()).tracker;
     }
 

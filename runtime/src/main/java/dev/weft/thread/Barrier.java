@@ -1,20 +1,63 @@
 package dev.weft.thread;
 
 import dev.weft.loop.SpinLock;
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /**
- * Says which threads must report each change before they make it: those that run beside a monitor's holder, and those
- * that a snapshot is stopping. Threads share 64 bits by their IDs, so a thread may also report without need.
+ * The write barrier's switches. Woven code skips the barrier while it is <em>off</em>. A thread that is <em>armed</em> must
+ * report each change before it makes it: it runs beside a monitor's holder, or a snapshot is stopping it. Threads share 64
+ * bits by their IDs, so a thread may also report without need.
+ *
+ * <p>Why plain reads are enough is in {@code docs/internals/weaving.md}.
  */
 public final class Barrier {
-    /** Woven code reads it before each store. Whoever sets a thread's bit also sees to it that the thread stops once. */
+    /** Whoever sets a thread's bit is that thread, or sees to it that the thread stops once. */
     public static long armed;
 
     private static final int[] COUNTS = new int[Long.SIZE];
-
     private static final SpinLock LOCK = new SpinLock();
+    private static final VarHandle ON;
+
+    static {
+        try {
+            ON = MethodHandles.lookup().findStaticVarHandle(Barrier.class, "on", boolean.class);
+        } catch (ReflectiveOperationException e) {
+            throw new ExceptionInInitializerError(e);
+        }
+    }
+
+    private static boolean on;
+    private static boolean staysOn;
 
     private Barrier() {}
+
+    /** Before a change. */
+    public static boolean isOn() {
+        return on;
+    }
+
+    /** After a change. The compiler can neither reuse an earlier read for this one, nor for the reads that follow. */
+    public static boolean isOnNow() {
+        return (boolean) ON.getAcquire();
+    }
+
+    /** For good. */
+    public static void switchOn() {
+        try (var _ = LOCK.lock()) {
+            staysOn = true;
+            on = true;
+        }
+    }
+
+    /**
+     * Has every thread of the process pass a full fence, which spares them one of their own in a race with a rare event.
+     * The JVM does that to close a shared arena, since no thread may be about to use it.
+     */
+    public static void fenceAllThreads() {
+        Arena.ofShared().close();
+    }
 
     public static boolean isArmed() {
         return armed != 0 && (armed & (1L << slot(Thread.currentThread()))) != 0;
@@ -33,6 +76,7 @@ public final class Barrier {
         try (var _ = LOCK.lock()) {
             COUNTS[slot] += change;
             armed = COUNTS[slot] == 0 ? armed & ~(1L << slot) : armed | (1L << slot);
+            on = staysOn || armed != 0;
         }
     }
 

@@ -6,6 +6,7 @@ import dev.weft.model.ThreadId;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * mask: bit i is field i, and fields past 62 share bit 63. Only the frame's own thread writes the marks.
  */
 public final class Frame {
+    /** Each step of a priority queue is an update, which should cost no fence. */
+    private static final AtomicReferenceFieldUpdater<Frame, @Nullable Update> UPDATE =
+            AtomicReferenceFieldUpdater.newUpdater(Frame.class, Update.class, "update");
+
     /** Hears, on a frame's own thread, of changes that the frame's code is about to make. */
     interface Observer {
         /** The frame is about to make its first mark, and another thread may hold the monitor. */
@@ -74,7 +79,10 @@ public final class Frame {
     boolean paused;
 
     /** The innermost update that it is in the middle of, inside the JDK. */
-    volatile Updates.@Nullable Update update;
+    volatile @Nullable Update update;
+
+    /** Whether a saver has ever waited for an update of its to end. */
+    volatile boolean updateAwaited;
 
     /** The hold that the frame was started for, if it is a task's. */
     @Nullable
@@ -255,14 +263,28 @@ public final class Frame {
 
     /** Its code calls the JDK to update the container, and the JDK may call back midway; see {@link Updates}. */
     public void beginUpdate(Object container, boolean tears) {
-        update = new Updates.Update(container, tears, update);
+        UPDATE.lazySet(this, new Update(container, tears, update));
     }
 
     public void endUpdate(boolean completed) {
-        Updates.Update ended = Objects.requireNonNull(update);
-        update = ended.outer();
+        Update ended = Objects.requireNonNull(update);
+        UPDATE.lazySet(this, ended.outer());
+        if (updateAwaited) {
+            try (var _ = strand.site.loop.lock()) {
+                cell.wakeSleepers();
+            }
+        }
         if (!completed && isDead()) {
             strand.upcalls.updateBrokenOff(this, ended);
+        }
+    }
+
+    /** Under the lock: its thread queues for a monitor, perhaps one of a saver that waits for it. */
+    void queues() {
+        for (Frame frame = this; frame != null; frame = frame.outer) {
+            if (frame.updateAwaited) {
+                frame.cell.wakeSleepers();
+            }
         }
     }
 

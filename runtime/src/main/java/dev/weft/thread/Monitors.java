@@ -87,6 +87,9 @@ final class Monitors {
         } else if (cell.holder != strand && strand.monitors.awaited == null) {
             cell.putInLine(strand, Place.QUEUED);
             meters.contends(strand, cell);
+            if (strand.frame != null) {
+                strand.frame.queues();
+            }
         }
         return cell.holder == strand;
     }

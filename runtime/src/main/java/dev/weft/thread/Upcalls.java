@@ -30,5 +30,5 @@ interface Upcalls {
     Frame.Observer observer();
 
     /** A dead thread's error has ended the update midway. */
-    void updateBrokenOff(Frame frame, Updates.Update update);
+    void updateBrokenOff(Frame frame, Update update);
 }

@@ -6,16 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps snapshots away from containers that the JDK is in the middle of updating. A thread can stop there only in a
  * callback, such as the comparator of a sort, so the weaver brackets the calls that have one.
  */
 final class Updates {
-    /** {@code tears} is false if the container is whole during the callback, and only must not be refilled. */
-    record Update(Object container, boolean tears, @Nullable Update outer) {}
-
     /** A snapshot has found this frame in its way, and must be tried again later. */
     static final class Midway extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -101,9 +97,9 @@ final class Updates {
     /** The containers that the frame is updating, or only those that may be torn. */
     static List<Object> containers(Frame frame, boolean torn) {
         List<Object> containers = new ArrayList<>();
-        for (Update update = frame.update; update != null; update = update.outer) {
-            if (update.tears || !torn) {
-                containers.add(update.container);
+        for (Update update = frame.update; update != null; update = update.outer()) {
+            if (update.tears() || !torn) {
+                containers.add(update.container());
             }
         }
         return containers;
@@ -112,8 +108,10 @@ final class Updates {
     /** Waits until the frame has gone on, or cannot. */
     static void await(Strand saver, Frame frame) {
         Update update = frame.update;
-        while (update != null && update == frame.update && !needs(frame, saver)) {
-            saver.pause(Limits.MILLI);
+        if (update != null) {
+            frame.updateAwaited = true;
+            Barrier.fenceAllThreads(); // the frame ends its update with no fence
+            saver.await(() -> update != frame.update || needs(frame, saver) || frame.cell.sleep(saver));
         }
     }
 
@@ -125,7 +123,10 @@ final class Updates {
     /** A dead thread's error has ended an update midway. Outside a hold, no undoing would come before the next save. */
     void brokenOff(Frame frame, Update update) {
         byte[] state = frame.cell.state();
-        if (update.tears && !frame.isInHold() && state != null && app.wasPart(frame.body(), state, update.container)) {
+        if (update.tears()
+                && !frame.isInHold()
+                && state != null
+                && app.wasPart(frame.body(), state, update.container())) {
             try (var _ = site.loop.lock()) {
                 cells.discard(frame.cell, "a thread failed in the middle of an update in " + frame.cell.ref);
             }

@@ -277,7 +277,7 @@ final class Wiring implements Upcalls {
     }
 
     @Override
-    public void updateBrokenOff(Frame frame, Updates.Update update) {
+    public void updateBrokenOff(Frame frame, Update update) {
         updates.brokenOff(frame, update);
     }
 

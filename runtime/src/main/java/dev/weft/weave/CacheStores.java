@@ -6,6 +6,8 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Locale;
 
@@ -21,9 +23,9 @@ final class CacheStores {
     private CacheStores() {}
 
     /** Whether a store into the field by this method of the class only fills a cache. */
-    static boolean fillsCache(ClassModel owner, MethodModel method, FieldInfo field) {
+    static boolean fillsCache(Hierarchy hierarchy, ClassModel owner, MethodModel method, FieldInfo field) {
         MethodTypeDesc type = method.methodTypeSymbol();
-        if (type.parameterCount() != 0 || !type.returnType().equals(field.type())) {
+        if (type.parameterCount() != 0 || !mayReturn(hierarchy, type.returnType(), field.type())) {
             return false;
         }
         boolean isHashCode = method.methodName().equalsString("hashCode");
@@ -31,6 +33,24 @@ final class CacheStores {
             return isHashCode || !field.type().isPrimitive();
         }
         return (isHashCode && isHashOfValue(owner, field)) || isMarked(owner, field);
+    }
+
+    /** Whether the method is a getter that may keep a view in a field of that type. Only the value can tell. */
+    static boolean mayKeepView(Hierarchy hierarchy, MethodModel method, ClassDesc field) {
+        MethodTypeDesc type = method.methodTypeSymbol();
+        return type.parameterCount() == 0
+                && field.isClassOrInterface()
+                && mayReturn(hierarchy, type.returnType(), field)
+                && (hierarchy.isSubtype(Names.of(field), "java/util/Collection")
+                        || hierarchy.isSubtype(Names.of(field), "java/util/Map"));
+    }
+
+    private static boolean mayReturn(Hierarchy hierarchy, ClassDesc result, ClassDesc field) {
+        return result.equals(field)
+                || (result.isClassOrInterface()
+                        && field.isClassOrInterface()
+                        && !result.equals(ConstantDescs.CD_Object)
+                        && hierarchy.isSubtype(Names.of(field), Names.of(result)));
     }
 
     /** Equal objects must have equal hash codes, so a class with its own {@code equals} can always work one out again. */

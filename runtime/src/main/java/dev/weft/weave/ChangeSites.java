@@ -1,6 +1,5 @@
 package dev.weft.weave;
 
-import dev.weft.objects.Statics;
 import dev.weft.weave.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
@@ -40,6 +39,7 @@ final class ChangeSites {
     private static final String CHANGING = "changing";
     private static final String BY_CALL = "changingByCall";
     private static final String READING = "reading";
+    private static final String LENDING = "lending";
 
     /** An operand of a call, -1 being the receiver, and its hook. */
     private record Operand(int index, String hook) {}
@@ -57,6 +57,7 @@ final class ChangeSites {
     private boolean onStack;
 
     private boolean keepsResult;
+    private boolean changesUnknown;
 
     private final List<Integer> inLocals = new ArrayList<>();
 
@@ -70,22 +71,11 @@ final class ChangeSites {
     ChangeSites(MethodWeaver site, Map<Integer, Integer> tightLoops) {
         this.site = site;
         leaksThis = site.isNamed(Names.CONSTRUCTOR)
-                && site.producers.keySet().stream()
-                        .anyMatch(value -> value != null && value.isThis && isGivenAway(value));
+                && site.listing.elements.stream()
+                        .anyMatch(element ->
+                                element instanceof FieldInstruction access && access.opcode() == Opcode.PUTFIELD)
+                && Constructors.mayLeak(site.owner.hierarchy, site.listing, site.operands);
         tightLoops.forEach(this::planLoop);
-    }
-
-    private boolean isGivenAway(Operands.Value self) {
-        return self.consumers.stream().anyMatch(consumer -> switch (site.listing.at(consumer)) {
-            case FieldInstruction access
-            when access.opcode() != Opcode.PUTSTATIC ->
-                access.opcode() == Opcode.PUTFIELD && site.operands.input(consumer, 0) != self;
-            case InvokeInstruction call ->
-                !call.name().equalsString(Names.CONSTRUCTOR)
-                        || site.operands.input(consumer, 0) != self
-                        || site.owner.hierarchy.isWoven(call.owner().asInternalName());
-            case null, default -> true;
-        });
     }
 
     /** Whether a method reference must go through a bridge, so that its call is woven. */
@@ -113,7 +103,14 @@ final class ChangeSites {
             case FieldInstruction access
             when access.opcode() == Opcode.PUTFIELD -> {
                 attachToField(index, access);
-                store(index, TypeKind.from(access.typeSymbol()), false);
+                if (mayKeepView(index, access)) {
+                    site.code.dup2();
+                    site.hook("changingUnlessView");
+                    site.code.dup_x2().pop();
+                    onStack = true;
+                } else {
+                    store(index, TypeKind.from(access.typeSymbol()), false);
+                }
             }
             case ArrayStoreInstruction store -> {
                 if (store.typeKind() == TypeKind.REFERENCE && !isNew(index) && mayBePart(index, 2)) {
@@ -142,6 +139,10 @@ final class ChangeSites {
             }
             site.hook(keyLocal >= 0 ? "changedKey" : "changed");
         }
+        if (changesUnknown) {
+            site.hook("changingUnknown");
+        }
+        changesUnknown = false;
         keyLocal = -1;
         onStack = false;
         keepsResult = false;
@@ -190,20 +191,30 @@ final class ChangeSites {
             return null;
         }
         FieldInfo field = field(access);
-        if (field != null && CacheStores.fillsCache(site.owner.model, site.method, field)) {
+        if (field != null && CacheStores.fillsCache(site.owner.hierarchy, site.owner.model, site.method, field)) {
             return null;
         }
         return field != null && field.is(ClassFile.ACC_TRANSIENT) ? "changingTransient" : CHANGING;
     }
 
-    /** Whether the first operand has been nowhere but on the stack since it was made. */
+    private boolean mayKeepView(int index, FieldInstruction access) {
+        return CHANGING.equals(hookOfStore(index))
+                && !inLoops.containsKey(index)
+                && site.operands.input(index, 0).isThis
+                && CacheStores.mayKeepView(site.owner.hierarchy, site.method, access.typeSymbol());
+    }
+
+    /** Whether the first operand has been nowhere but on the stack, or in one local variable, since it was made. */
     private boolean isNew(int index) {
         Operands.Value target = site.operands.input(index, 0);
-        return !target.lost
-                && switch (site.listing.at(site.producer(index, 0))) {
-                    case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, NewObjectInstruction _ -> true;
-                    case null, default -> false;
-                };
+        return site.locals.isPrivate(index, 0)
+                || (!target.lost
+                        && switch (site.listing.at(site.operands.producer(index, 0))) {
+                            case NewPrimitiveArrayInstruction _,
+                                    NewReferenceArrayInstruction _,
+                                    NewObjectInstruction _ -> true;
+                            case null, default -> false;
+                        });
     }
 
     private boolean mayBePart(int index, int operand) {
@@ -273,7 +284,7 @@ final class ChangeSites {
         List<InLoop> stores = new ArrayList<>();
         for (int i = head; i <= end; i++) {
             if (CHANGING.equals(hookOfStore(i)) && !site.isNamed(Names.CONSTRUCTOR)) {
-                int source = site.producer(i, 0);
+                int source = site.operands.producer(i, 0);
                 InLoop store =
                         new InLoop(site.newLocal(TypeKind.REFERENCE), isInvariant(source, head, end) ? source : -1);
                 site.code.aconst_null().astore(store.last);
@@ -315,8 +326,8 @@ final class ChangeSites {
                         load.typeKind() == TypeKind.REFERENCE
                                 && loop.noneMatch(other -> other instanceof ArrayStoreInstruction store
                                         && store.typeKind() == load.typeKind())
-                                && isInvariant(site.producer(index, 0), head, end)
-                                && isInvariant(site.producer(index, 1), head, end);
+                                && isInvariant(site.operands.producer(index, 0), head, end)
+                                && isInvariant(site.operands.producer(index, 1), head, end);
                     case null, default -> false;
                 };
     }
@@ -329,8 +340,8 @@ final class ChangeSites {
     private void repeat(int index) {
         CodeElement read = site.listing.elements.get(index);
         if (read instanceof ArrayLoadInstruction) {
-            repeat(site.producer(index, 0));
-            repeat(site.producer(index, 1));
+            repeat(site.operands.producer(index, 0));
+            repeat(site.operands.producer(index, 1));
             site.hook("elementOrNull");
         } else {
             (read instanceof FieldInstruction ? site.code.aload(0) : site.code).with(read);
@@ -357,7 +368,9 @@ final class ChangeSites {
             }
         }
         for (int i = 0; i < type.parameterCount(); i++) {
-            if (JdkEffects.changesArgument(jdk, name, type, i)) {
+            if (JdkEffects.fillsLater(jdk, name, type.parameterType(i))) {
+                operands.add(new Operand(i, LENDING));
+            } else if (JdkEffects.changesArgument(jdk, name, type, i)) {
                 operands.add(new Operand(i, BY_CALL));
             } else if (i == 0 && JdkEffects.invokes(jdk, name, type)) {
                 operands.add(new Operand(i, "invoking"));
@@ -372,7 +385,6 @@ final class ChangeSites {
         String name = call.name().stringValue();
         return site.owner.purity.exposes(owner, name, call.typeSymbol())
                 && !JdkEffects.isKnown(owner, name)
-                && !Statics.isLogger(Names.dotted(owner))
                 && !call.typeSymbol().parameterList().stream()
                         .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
     }
@@ -385,9 +397,14 @@ final class ChangeSites {
                 call.owner().asInternalName(),
                 call.name().stringValue(),
                 type);
-        operands.removeIf(operand -> operand.index < 0 && isFreshBuilder(index));
+        operands.removeIf(operand -> operand.index < 0 && (site.locals.isPrivate(index, 0) || isFreshBuilder(index)));
         if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type) || mayChangeUnseen(call)) {
             site.hook("changingUnseen");
+        }
+        changesUnknown = JdkEffects.changesUnknown(
+                call.owner().asInternalName(), call.name().stringValue(), type);
+        if (changesUnknown) {
+            site.hook("changingUnknown");
         }
         if (call.opcode() != Opcode.INVOKESTATIC
                 && type.parameterCount() == 0
@@ -413,7 +430,7 @@ final class ChangeSites {
                 site.code.aload(keyLocal);
             }
             site.hook(keyLocal >= 0 ? "changingKey" : operand.hook);
-            if (!operand.hook.equals(READING)) {
+            if (!operand.hook.equals(READING) && !operand.hook.equals(LENDING)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());
             }
@@ -447,7 +464,7 @@ final class ChangeSites {
     private boolean isFreshBuilder(int index) {
         int link = index;
         while (!isNew(link)) {
-            link = site.producer(link, 0);
+            link = site.operands.producer(link, 0);
             if (!(site.listing.at(link) instanceof InvokeInstruction call
                     && call.owner().name().equalsString("java/lang/StringBuilder")
                     && call.name().equalsString("append"))) {

@@ -7,6 +7,8 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param woven false for the classes of the JDK and the runtime
  * @param annotated whether it carries {@code @Shared} itself
  * @param abstractMethods the names of those that it declares
+ * @param finalGetters the names and descriptors of those that only return a field, and cannot be overridden
  * @param unwovenMethods the names of its native methods, or of all if the class is not woven
  */
 record ClassInfo(
@@ -32,8 +35,12 @@ record ClassInfo(
         List<FieldInfo> fields,
         Set<String> unwovenMethods,
         Set<String> abstractMethods,
+        Set<String> finalGetters,
         boolean woven,
         boolean annotated) {
+
+    /** A load of this, a read of its field and a return. */
+    private static final int GETTER_BYTES = 5;
 
     record FieldInfo(String owner, String name, ClassDesc type, int flags) {
         boolean is(int flag) {
@@ -77,13 +84,31 @@ record ClassInfo(
                 fields,
                 Set.copyOf(unwovenMethods),
                 Set.copyOf(abstractMethods),
+                woven ? finalGetters(model) : Set.of(),
                 woven,
                 hasAnnotation(model, Shared.class));
     }
 
+    private static Set<String> finalGetters(ClassModel model) {
+        Set<String> getters = new HashSet<>();
+        for (MethodModel method : model.methods()) {
+            if ((model.flags().has(AccessFlag.FINAL) || method.flags().has(AccessFlag.FINAL))
+                    && !method.flags().has(AccessFlag.SYNCHRONIZED)
+                    && method.code().orElse(null) instanceof CodeAttribute code
+                    && code.codeLength() == GETTER_BYTES
+                    && Byte.toUnsignedInt(code.codeArray()[0]) == Opcode.ALOAD_0.bytecode()
+                    && Byte.toUnsignedInt(code.codeArray()[1]) == Opcode.GETFIELD.bytecode()
+                    && !method.flags().has(AccessFlag.STATIC)) {
+                getters.add(
+                        method.methodName().stringValue() + method.methodType().stringValue());
+            }
+        }
+        return Set.copyOf(getters);
+    }
+
     /** Stands in for a class that is not there, such as a library's optional dependency. */
     static ClassInfo missing(String name) {
-        return new ClassInfo(name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), false, false);
+        return new ClassInfo(name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), Set.of(), false, false);
     }
 
     static boolean hasAnnotation(AttributedElement element, Class<?> annotation) {

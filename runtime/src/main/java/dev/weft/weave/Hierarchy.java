@@ -160,6 +160,13 @@ final class Hierarchy implements ClassHierarchyResolver {
                 : ClassInfo.of(ClassFile.of().parse(bytes), woven);
     }
 
+    /** Null if the class has no class file. */
+    @Nullable
+    ClassModel wovenModel(String name) {
+        byte[] bytes = wovenClasses.apply(name);
+        return bytes == null ? null : ClassFile.of().parse(bytes);
+    }
+
     static byte @Nullable [] classFile(ClassLoader loader, String name) {
         try (InputStream in = loader.getResourceAsStream(name + ".class")) {
             return in == null ? null : in.readAllBytes();

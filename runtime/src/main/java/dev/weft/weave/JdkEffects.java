@@ -15,7 +15,7 @@ final class JdkEffects {
     /** The types through which a changeable object of the JDK can be called. */
     private static final Pattern CHANGEABLE = Pattern.compile("""
             java/util/(concurrent/)?[\\w$]*(Collection|List|Set|Map|Queue|Deque|Iterator|Entry|KeySetView)|\
-            java/util/(Vector|Stack|Hashtable|Dictionary|Properties|Date|StringJoiner|\\w*Statistics|\\w*Random)|\
+            java/util/(Vector|Stack|Hashtable|Dictionary|Properties|Date|Formatter|StringJoiner|\\w*Statistics|\\w*Random)|\
             java/util/concurrent/(Semaphore|CountDownLatch|atomic/(Atomic(?!\\w*Updater)|Long|Double)\\w*)|\
             java/util/random/.*|java/lang/(StringBuilder|StringBuffer|Appendable|Throwable|\\w*Exception|\\w*Error)|\
             java/sql/(Date|Time|Timestamp)|java/nio/\\w*Buffer|java/lang/foreign/MemorySegment""");
@@ -33,9 +33,20 @@ final class JdkEffects {
     private static final Set<String> READS_THAT_MAY_CHANGE = Names.words("get getOrDefault next previous");
 
     private static final Pattern ARRAY_READER = Pattern.compile("""
-            (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|update|\
+            (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|\
             toString|deepToString|equals|isEqual|hashCode|stream|spliterator|binarySearch|mismatch|wrap|<init>|\
             nameUUIDFromBytes""");
+
+    /** They read their first argument, and fill any array or buffer after it. */
+    private static final Set<String> TRANSFORMING = Names.words("encode decode update doFinal digest");
+
+    private static final Pattern BUFFER = Pattern.compile("Ljava/nio/\\w*Buffer;");
+    private static final Pattern BUFFER_READER =
+            Pattern.compile("(write|send|put|set|of).*|updateAAD|compareTo|mismatch|<init>");
+
+    /** Images, models and sounds keep the arrays that they are made of, behind any number of other objects. */
+    private static final Pattern KEEPING =
+            Pattern.compile("java/awt/image/.*|java/awt/Graphics\\w*|javax/(imageio|swing|sound)/.*");
 
     private static final Set<String> REORDERING = Names.words("""
             sort parallelSort shuffle reverse swap fill copy rotate replaceAll addAll setAll parallelSetAll parallelPrefix""");
@@ -51,6 +62,8 @@ final class JdkEffects {
             Names.words("add put putIfAbsent remove replace merge compute computeIfAbsent computeIfPresent");
 
     private static final ClassDesc SEGMENT = ClassDesc.of("java.lang.foreign.MemorySegment");
+
+    private static final ClassDesc PACKET = ClassDesc.of("java.net.DatagramPacket");
 
     private JdkEffects() {}
 
@@ -90,16 +103,24 @@ final class JdkEffects {
                     && index > 0
                     && (parameter.equals(SEGMENT) || parameter.equals(ConstantDescs.CD_Object));
         }
-        if (parameter.equals(SEGMENT)) {
-            return true;
+        if (parameter.equals(SEGMENT) || parameter.equals(PACKET)) {
+            return !method.equals("send");
+        }
+        if (BUFFER.matcher(parameter.descriptorString()).matches()) {
+            return !BUFFER_READER.matcher(method).matches() && !(index == 0 && TRANSFORMING.contains(method));
         }
         if (owner.startsWith("java/util/Base64$")) {
             return index == 1 && parameter.isArray();
         }
         if (parameter.isArray()) {
+            // Of these two, the array is the output.
+            if ((method + type.descriptorString()).matches("digest\\(\\[BII\\)I|doFinal\\(\\[BI\\).")) {
+                return true;
+            }
             return parameter.componentType().isPrimitive()
-                    ? !ARRAY_READER.matcher(method).matches()
-                            && !(index == 0 && method.matches("decode|digest|doFinal"))
+                    ? (TRANSFORMING.contains(method)
+                            ? index > 0
+                            : !ARRAY_READER.matcher(method).matches())
                     : method.equals("toArray") || method.equals("copyInto");
         }
         if (CONSUMED.matcher(parameter.descriptorString()).matches()) {
@@ -108,12 +129,29 @@ final class JdkEffects {
         return switch (method) {
             case "arraycopy" -> index == 2;
             case "drainTo" -> true;
-            case "read" -> parameter.descriptorString().startsWith("Ljava/nio/");
             // The shape of a field's setter.
             case "invoke", "invokeExact" ->
                 index == 0 && owner.equals("java/lang/invoke/MethodHandle") && type.parameterCount() == 2;
             default -> false;
         };
+    }
+
+    /** Whether the method may fill an array that none of its operands leads to in a way that is known. */
+    static boolean changesUnknown(String owner, String method, MethodTypeDesc type) {
+        return KEEPING.matcher(owner).matches()
+                || (!method.equals("write")
+                        && owner.startsWith("java")
+                        && type.descriptorString().contains("[Ljava/nio/ByteBuffer;"));
+    }
+
+    /** Whether the JDK keeps this argument to fill it later, where no woven call would show it. */
+    static boolean fillsLater(String owner, String method, ClassDesc parameter) {
+        return owner.startsWith("java/nio/channels/Asynchronous")
+                ? method.equals("read")
+                        && BUFFER.matcher(parameter.descriptorString()).matches()
+                : owner.matches("java/awt/image/(DataBuffer\\w+|PixelGrabber)")
+                        && method.equals(Names.CONSTRUCTOR)
+                        && parameter.isArray();
     }
 
     /** For a method that changes something: whether it may store this argument there. */
@@ -165,7 +203,7 @@ final class JdkEffects {
     /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */
     static boolean isKnown(String owner, String method) {
         return ACCESSOR.matcher(owner).matches()
-                || owner.matches("java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*")
+                || owner.matches("java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*|java/lang/System\\$Logger")
                 || (owner.startsWith("java/io/") && method.matches("(write|print|append|format).*"));
     }
 }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one class's lambdas and method references. Each becomes serializable, which is how it tells the value codec
@@ -44,8 +45,15 @@ final class LambdaSites {
         this.owner = owner;
     }
 
+    /** The method that the lambda runs. Null if the instruction makes none. */
+    static @Nullable DirectMethodHandleDesc target(InvokeDynamicInstruction site) {
+        return site.bootstrapMethod().owner().equals(ALT_METAFACTORY.owner())
+                ? (DirectMethodHandleDesc) site.bootstrapArgs().get(TARGET)
+                : null;
+    }
+
     void weave(CodeBuilder code, InvokeDynamicInstruction site) {
-        if (!site.bootstrapMethod().owner().equals(ALT_METAFACTORY.owner())) {
+        if (target(site) == null) {
             code.with(site);
             return;
         }

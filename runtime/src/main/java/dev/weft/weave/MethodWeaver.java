@@ -31,7 +31,6 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +41,7 @@ final class MethodWeaver {
     final MethodModel method;
     final Listing listing;
     final Operands operands;
+    final PrivateLocals locals;
     final CodeBuilder code;
 
     /** The local that holds the {@link dev.weft.thread.Frame} in which {@code this} is the body, or -1. */
@@ -59,9 +59,6 @@ final class MethodWeaver {
     /** The local that says whether this run of the method has exposed its thread. */
     private final int exposedSlot;
 
-    /** For each value on the stack, the instruction that gives it. */
-    final IdentityHashMap<Operands.Value, Integer> producers = new IdentityHashMap<>();
-
     private int nextSlot;
 
     private MethodWeaver(WovenClass owner, MethodModel method, Listing listing, CodeBuilder code) {
@@ -70,13 +67,11 @@ final class MethodWeaver {
         this.method = method;
         this.listing = listing;
         this.operands = new Operands(owner.desc, method, original, listing);
+        this.locals = new PrivateLocals(listing, operands);
         this.code = code;
         this.nextSlot = ((CodeAttribute) original).maxLocals();
         this.exposedSlot = newLocal(TypeKind.INT);
         this.initialised = !isNamed(Names.CONSTRUCTOR);
-        for (int i = 0; i < listing.size(); i++) {
-            producers.put(operands.output(i), i);
-        }
     }
 
     static void weave(WovenClass owner, ClassBuilder builder, MethodModel method, Listing listing) {
@@ -240,11 +235,6 @@ final class MethodWeaver {
                         ConstantDescs.CD_Class,
                         "forName",
                         MethodTypeDesc.of(ConstantDescs.CD_Class, ConstantDescs.CD_String));
-    }
-
-    /** The instruction that gives another one of its operands, or -1 if that is not known. */
-    int producer(int instruction, int slot) {
-        return producers.getOrDefault(operands.input(instruction, slot), -1);
     }
 
     void expose() {

@@ -39,6 +39,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,9 @@ final class Operands {
         final @Nullable ClassDesc type;
 
         final boolean isThis;
+
+        /** The instruction that gives it, or -1. */
+        private int producer = -1;
 
         /** The instructions that take it. */
         final List<Integer> consumers = new ArrayList<>(1);
@@ -118,6 +122,23 @@ final class Operands {
     /** The value in this slot of those that the instruction takes, the deepest being 0. */
     Value input(int instruction, int slot) {
         return inputs[instruction][slot];
+    }
+
+    List<Value> inputs(int instruction) {
+        return Arrays.asList(inputs[instruction]);
+    }
+
+    /** The instruction that gives that value, or -1 if it is not known. */
+    int producer(int instruction, int slot) {
+        return input(instruction, slot).producer;
+    }
+
+    int producerOfArgument(int instruction, InvokeInstruction call, int argument) {
+        int slot = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
+        for (int i = 0; i < argument; i++) {
+            slot += TypeKind.from(call.typeSymbol().parameterType(i)).slotSize();
+        }
+        return producer(instruction, slot);
     }
 
     /** Null if the instruction makes no value. */
@@ -286,6 +307,7 @@ final class Operands {
     private void give(Value value, TypeKind kind) {
         for (int i = 0; i < kind.slotSize(); i++) {
             outputs[index] = value;
+            value.producer = index;
             stack.add(value);
         }
     }

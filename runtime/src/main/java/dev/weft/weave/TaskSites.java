@@ -86,10 +86,19 @@ final class TaskSites {
         if (spawns || takesTask(owner, name)) {
             wrapArguments(site, call, i -> hookForTask(call, type.parameterType(i)));
         } else if ((owner.startsWith("java/util/stream/") || forks(call)) && !site.isNamed(Names.INITIALISER)) {
-            wrapArguments(site, call, i -> isFunction(type.parameterType(i)) ? "step" : null);
+            wrapArguments(
+                    site,
+                    call,
+                    i -> isFunction(type.parameterType(i)) && !isPure(site, index, call, i) ? "step" : null);
         } else if (WorkerSites.callsArguments(site, call)) {
             wrapArguments(site, call, i -> WorkerSites.mayBeForeign(site, index, call, i) ? "calling" : null);
         }
+    }
+
+    /** It matters to no hold who runs such a step, so it stays as fast as it is. */
+    private static boolean isPure(MethodWeaver site, int index, InvokeInstruction call, int argument) {
+        return PureLambdas.makesOne(
+                site.owner, site.listing.at(site.operands.producerOfArgument(index, call, argument)));
     }
 
     private static boolean takesTask(String owner, String name) {

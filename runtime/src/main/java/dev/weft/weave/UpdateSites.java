@@ -26,7 +26,7 @@ final class UpdateSites {
         this.site = site;
         for (int i = 0; i < site.listing.size(); i++) {
             String hook = site.listing.at(i) instanceof InvokeInstruction call ? hookFor(call) : null;
-            if (hook != null) {
+            if (hook != null && !site.locals.isPrivate(i, 0)) {
                 Bracket bracket = new Bracket(
                         hook,
                         site.newLocal(TypeKind.REFERENCE),

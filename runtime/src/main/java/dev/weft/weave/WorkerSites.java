@@ -10,7 +10,6 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.classfile.instruction.StackInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -54,15 +53,10 @@ final class WorkerSites {
 
     /** Whether this argument of an instance method is a function that may be another thread's. */
     static boolean mayBeForeign(MethodWeaver site, int index, InvokeInstruction call, int argument) {
-        MethodTypeDesc type = call.typeSymbol();
-        int slot = 1;
-        for (int i = 0; i < argument; i++) {
-            slot += TypeKind.from(type.parameterType(i)).slotSize();
-        }
-        ClassDesc parameter = type.parameterType(argument);
+        ClassDesc parameter = call.typeSymbol().parameterType(argument);
         return parameter.isClassOrInterface()
                 && FUNCTION.matcher(Names.of(parameter)).matches()
-                && mayBeForeign(site, site.producer(index, slot));
+                && mayBeForeign(site, site.operands.producerOfArgument(index, call, argument));
     }
 
     /** No thread hands work over in a constant, or in a final field of a shared object. */
@@ -86,7 +80,7 @@ final class WorkerSites {
                         call.opcode(),
                         call.owner().asInternalName(),
                         call.name().stringValue())
-                && mayBeForeign(site, site.producer(index, 0));
+                && mayBeForeign(site, site.operands.producer(index, 0));
         if (calls || takes(index, call) || (call.name().equalsString(Names.CONSTRUCTOR) && isNoted(index, call))) {
             int[] slots = site.storeArguments(call.typeSymbol());
             if (calls) {
@@ -134,7 +128,7 @@ final class WorkerSites {
     /** Whether it makes a lambda, and does not just give it to a method of the JDK's that calls it at once. */
     private boolean isKept(int index, InvokeDynamicInstruction lambda) {
         Operands.Value made = site.operands.output(index);
-        return lambda.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")
+        return LambdaSites.target(lambda) != null
                 && (made == null
                         || made.lost
                         || !made.consumers.stream()

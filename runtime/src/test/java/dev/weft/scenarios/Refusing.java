@@ -34,6 +34,17 @@ public final class Refusing {
         static final Map<String, String> CACHE = new HashMap<>();
     }
 
+    static final class AuditLogger {
+        int lines;
+    }
+
+    @Shared
+    static class StaticAudit {
+        static final AuditLogger AUDIT = new AuditLogger();
+    }
+
+    record Trail(String prefix, Logger log) {}
+
     @Shared
     static class StaticTable {
         private static final int[] TABLE = {0};
@@ -78,6 +89,7 @@ public final class Refusing {
     @Shared
     static class Fine implements Cloneable {
         private static final Logger LOG = LoggerFactory.getLogger(Fine.class);
+        private static final Trail TRAIL = new Trail("fine", LOG);
         private static final List<Point> CORNERS = List.of(new Point(0, 0));
         private static final Comparator<Point> ORDER =
                 Comparator.comparingInt(Point::x).thenComparingInt(Point::y);
@@ -122,6 +134,7 @@ public final class Refusing {
         for (int i = 0; i < 2; i++) {
             refused(() -> Weft.get(StaticCounter.class, "k"), "StaticCounter", "count", "@PerProcess");
             refused(() -> Weft.get(StaticCache.class, "k"), "CACHE");
+            refused(() -> Weft.get(StaticAudit.class, "k").toString(), "AUDIT");
             refused(() -> Weft.get(StaticTable.class, "k"), "TABLE");
             refused(() -> Weft.get(StaticView.class, "k"), "NAMES");
             refused(() -> Weft.get(Local.class, "k"), "thread-local USER");

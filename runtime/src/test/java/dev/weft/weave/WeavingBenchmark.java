@@ -8,7 +8,7 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.WovenCodeTest;
 import java.util.List;
 
-/** Times the same computations plain and woven, inside a shared object. Run its main class; it takes no arguments. */
+/** Times the same computations plain and woven, inside a shared object. Run its main class; it takes the jobs' names, or runs all. */
 public final class WeavingBenchmark {
     private static final int ROUNDS = 30;
 
@@ -21,7 +21,7 @@ public final class WeavingBenchmark {
         Class<?> woven = Class.forName("dev.weft.scenarios.Computing", true, code.loader());
         System.out.printf("first class woven after %d ms%n", (System.nanoTime() - start) / 1_000_000);
         // The write barrier stays on once an object has reached outside itself, so those jobs come last.
-        for (String job : List.of(
+        List<String> all = List.of(
                 "dijkstra",
                 "matrix",
                 "objects",
@@ -29,7 +29,8 @@ public final class WeavingBenchmark {
                 "self-calls",
                 "watched dijkstra",
                 "watched matrix",
-                "watched objects")) {
+                "watched objects");
+        for (String job : args.length == 0 ? all : List.of(args)) {
             long plainBest = Long.MAX_VALUE;
             long wovenBest = Long.MAX_VALUE;
             for (int round = 0; round < ROUNDS; round++) {

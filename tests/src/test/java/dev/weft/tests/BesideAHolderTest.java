@@ -6,6 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeMultiset;
+import com.google.gson.JsonObject;
 import dev.weft.LogicalThread;
 import dev.weft.PerProcess;
 import dev.weft.RefusedError;
@@ -16,6 +23,17 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.Pipe;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +41,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Formatter;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +77,9 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.ObjectMapper;
@@ -66,7 +88,7 @@ import tools.jackson.databind.ObjectMapper;
  * The rule for calls without the monitor. Each holder first sets {@code half}, and stays until the calls beside it have
  * returned, so one that waited for it would never end. Then it is undone, and {@code half} shows whether it was saved.
  */
-@OnCluster(libraries = {ObjectMapper.class, JsonParser.class, JsonProperty.class})
+@OnCluster(libraries = {ObjectMapper.class, JsonParser.class, JsonProperty.class, JsonObject.class, Table.class})
 class BesideAHolderTest {
     /** What threads meet at on one node, without the runtime knowing. */
     private static final class Gates {
@@ -112,6 +134,7 @@ class BesideAHolderTest {
         ITEMS,
         READ_EVERYTHING,
         SPIN,
+        CHURN,
         ASSIGN,
         ORDER_OF_USE,
         BATCH,
@@ -192,6 +215,13 @@ class BesideAHolderTest {
                     Gates.named(key + " reached").countDown();
                     while (!stop.get()) {
                         items.getFirst().level++;
+                    }
+                }
+                case CHURN -> {
+                    while (!stop.get()) {
+                        progress.set(1);
+                        Gates.named(key + " reached").countDown();
+                        Thread.sleep(1);
                     }
                 }
                 case ASSIGN -> {
@@ -606,6 +636,169 @@ class BesideAHolderTest {
         consumer.paused().planner.produce("d");
         consumer.leaves("1 {done=[a, b, c], inbox=[d]}");
         allThatWasSeenIsSaved();
+    }
+
+    /** A wait of a second in any one of the three cases would take longer than the limit. */
+    @Test
+    void noCallWaitsForATimer() throws Exception {
+        Scene scene = new Scene().start(Hold.CHURN);
+        scene.planner.await(scene.key);
+        long rounds = 2 * EVENTUALLY.toSeconds();
+        Weft.start(() -> {
+                    for (int i = 0; i < rounds; i++) {
+                        scene.planner.status();
+                        scene.planner.hit();
+                        scene.planner.advance();
+                    }
+                    return null;
+                })
+                .join(EVENTUALLY);
+        assertThat(scene.holder.isAlive()).isTrue();
+        scene.planner.stop();
+        scene.undo();
+        assertThat(scene.planner.show()).startsWith("1 {hits=" + rounds + ", progress=");
+    }
+
+    enum Filler {
+        PACKET,
+        SCATTER,
+        FORMATTER,
+        CIPHER,
+        DIGEST,
+        ENCODER,
+        DEFLATER
+    }
+
+    @Shared
+    static class Buffers {
+        private int half;
+        private final byte[] bytes = new byte[32];
+        private final StringBuilder text = new StringBuilder();
+        private final JsonObject json = new JsonObject();
+        private final Multimap<String, String> routes = ArrayListMultimap.create();
+        private final Table<String, String, Integer> rates = HashBasedTable.create();
+        private final HashBiMap<String, String> codes = HashBiMap.create();
+        private final TreeMultiset<String> visits = TreeMultiset.create();
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        synchronized void hold(Box pause) throws InterruptedException {
+            half = 1;
+            json.addProperty("a", "b");
+            routes.put("a", "b");
+            rates.put("a", "b", 1);
+            codes.put("a", "b");
+            visits.add("a");
+            pause.awaitCount(pause.add(1) + 1);
+            spoiler = new ThreadLocal<>();
+        }
+
+        /** Each of these getters keeps its view in a field the first time. */
+        String read(int library) {
+            return switch (library) {
+                case 0 ->
+                    "" + json + json.keySet() + json.entrySet() + json.asMap().values();
+                case 1 -> "" + routes + routes.keys() + routes.entries() + routes.keySet() + routes.values();
+                case 2 -> "" + rates + rates.columnMap() + rates.columnKeySet() + rates.cellSet();
+                case 3 -> "" + codes + codes.inverse() + codes.values();
+                default -> "" + visits + visits.elementSet() + visits.descendingMultiset();
+            };
+        }
+
+        /** The JDK does the writing, by way of an object that it has made or been given. */
+        void fill(Filler way) throws Exception {
+            byte[] ones = new byte[16];
+            Arrays.fill(ones, (byte) 1);
+            switch (way) {
+                case PACKET -> {
+                    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+                        socket.send(new DatagramPacket(ones, ones.length, socket.getLocalSocketAddress()));
+                        socket.receive(new DatagramPacket(bytes, bytes.length));
+                    }
+                }
+                case SCATTER -> {
+                    Pipe pipe = Pipe.open();
+                    try (var sink = pipe.sink();
+                            var source = pipe.source()) {
+                        sink.write(ByteBuffer.wrap(ones));
+                        source.read(new ByteBuffer[] {ByteBuffer.wrap(bytes)});
+                    }
+                }
+                case FORMATTER -> {
+                    Formatter formatter = new Formatter(text);
+                    Box.fresh().count(); // a save comes between the formatter's making and its use
+                    formatter.format("%d", 1);
+                }
+                case CIPHER -> {
+                    Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+                    cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(ones, "AES"));
+                    cipher.update(ones, 0, ones.length, bytes);
+                }
+                case DIGEST -> MessageDigest.getInstance("SHA-256").digest(bytes, 0, bytes.length);
+                case ENCODER ->
+                    StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap("a"), ByteBuffer.wrap(bytes), true);
+                case DEFLATER -> {
+                    try (Deflater deflater = new Deflater()) {
+                        deflater.setInput(ones);
+                        deflater.finish();
+                        deflater.deflate(ByteBuffer.wrap(bytes));
+                    }
+                }
+            }
+        }
+
+        void fillLater() throws Exception {
+            try (var file = AsynchronousFileChannel.open(
+                    Files.createTempFile("weft", null), StandardOpenOption.READ, StandardOpenOption.DELETE_ON_CLOSE)) {
+                file.read(ByteBuffer.wrap(bytes), 0).get();
+            }
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized String show() {
+            return half + (Arrays.equals(bytes, new byte[bytes.length]) && text.isEmpty() ? " empty" : " filled");
+        }
+    }
+
+    private Buffers held(Box pause, List<LogicalThread<?>> holders) throws InterruptedException {
+        Buffers buffers = Weft.get(Buffers.class, "{" + tag + "}" + UUID.randomUUID());
+        holders.add(Weft.start(() -> {
+            buffers.hold(pause);
+            return null;
+        }));
+        pause.awaitCount(1);
+        return buffers;
+    }
+
+    @Test
+    void aGetterThatKeepsItsViewReadsAndAnArrayThatTheJdkFillsIsChanged() throws Exception {
+        List<LogicalThread<?>> holders = new ArrayList<>();
+        List<String> left = new ArrayList<>();
+        for (int library = 0; library < 5; library++) {
+            Box pause = Box.fresh();
+            Buffers read = held(pause, holders);
+            assertThat(read.read(library)).contains("a");
+            pause.add(1);
+            assertThatThrownBy(() -> holders.getLast().join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+            left.add(read.show());
+        }
+        assertThat(left).containsOnly("0 empty");
+        Buffers lent = held(Box.fresh(), holders);
+        assertThatThrownBy(lent::fillLater).isInstanceOf(RefusedError.class).hasMessageContaining("fills it later");
+
+        Map<Filler, Buffers> filled = new LinkedHashMap<>();
+        for (Filler way : Filler.values()) {
+            filled.put(way, held(Box.fresh(), holders));
+            filled.get(way).fill(way);
+        }
+        Faults.kill(lent.node());
+        for (Filler way : Filler.values()) {
+            assertThat(retrying(filled.get(way)::show)).as("%s", way).isEqualTo("0 filled");
+        }
     }
 
     @Test

@@ -1,0 +1,85 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.COUNTER;
+import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Stamp;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.Message.Call;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A call without the monitor changes the field that a holder has changed, and so saves the holder's work too. */
+@Timeout(60)
+class WholeSaveTest {
+    private static final long UNSAVED = Stamp.of(1, 100);
+
+    private final CompletableFuture<Cell> callIsIn = new CompletableFuture<>();
+    private final CompletableFuture<Void> holderHasWritten = new CompletableFuture<>();
+    private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+    @Test
+    void theCallReturnsWhileTheHolderStays() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            assertThat(ended(callBesideAHolder(node, Deps.NONE)).value()).isEqualTo((byte) 11);
+            assertThat(node.written()).isEqualTo((byte) 11);
+            node.underLock(_ -> assertThat(callIsIn.join().holder).isNotNull());
+            over.complete(null);
+        }
+    }
+
+    @Test
+    void itsSaveComesAfterTheHoldersEarlierReleases() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            Outcome call = callBesideAHolder(node, Deps.of(0, UNSAVED));
+            while (node.written() != 11) {
+                node.awaitTicks(1);
+            }
+            node.awaitTicks(3);
+            assertThat(call.isDone())
+                    .as("acknowledged before the holder's release is saved")
+                    .isFalse();
+            // A record names what its object has seen, so it is taken back if that release is lost.
+            node.underLock(_ -> assertThat(callIsIn.join().seen.any((_, stamp) -> stamp == UNSAVED))
+                    .isTrue());
+            over.complete(null);
+        }
+    }
+
+    /** The call is in the object first, so it has met nothing of the holder's on its way in. */
+    private Outcome callBesideAHolder(LoneNode node, Deps holdersReleases) throws Exception {
+        ended(node.call());
+        node.method = frame -> {
+            callIsIn.complete(frame.cell);
+            holderHasWritten.join();
+            return add(frame, 1);
+        };
+        Outcome call = node.call();
+        callIsIn.join();
+        node.method = frame -> {
+            node.threads.enter(COUNTER);
+            add(frame, 10);
+            holderHasWritten.complete(null);
+            over.join();
+            node.threads.exit(COUNTER);
+            return 0;
+        };
+        Baggage baggage =
+                new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, holdersReleases, Baggage.NONE, Reply.EMPTY);
+        Footprint holding = new Footprint(1);
+        holding.push(PEER, 77);
+        node.hear(new Call(new ThreadId(PEER, 1), 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        return call;
+    }
+
+    private static byte add(Frame frame, int amount) {
+        Counter counter = (Counter) frame.body();
+        frame.assigning(1);
+        counter.value = (byte) (counter.value + amount);
+        return counter.value;
+    }
+}

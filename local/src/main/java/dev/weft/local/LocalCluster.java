@@ -1,7 +1,7 @@
 package dev.weft.local;
 
 import dev.weft.config.ClusterConfig;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;

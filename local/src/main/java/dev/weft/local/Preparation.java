@@ -3,7 +3,7 @@ package dev.weft.local;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.model.Address;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

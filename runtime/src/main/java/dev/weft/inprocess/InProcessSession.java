@@ -3,9 +3,9 @@ package dev.weft.inprocess;
 import dev.weft.TestSession;
 import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
-import dev.weft.objects.AppCode;
 import dev.weft.rehearsal.Stage;
 import dev.weft.spi.ContextCarrier;
+import dev.weft.weave.AppCode;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 

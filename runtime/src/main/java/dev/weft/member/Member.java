@@ -9,7 +9,6 @@ import dev.weft.membership.protocol.Profile;
 import dev.weft.model.Address;
 import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
-import dev.weft.objects.AppCode;
 import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.rehearsal.Rehearsal;
@@ -18,6 +17,7 @@ import dev.weft.store.log.LogStore;
 import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
+import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,13 +64,16 @@ public final class Member implements AutoCloseable {
         AppCode app = options.app();
         Profile profile = new Profile(
                 options.name(), options.machine(), store != null, address, app.digest(), LinuxProcesses.self());
-        KnownClasses known = KnownClasses.open(options.dataDir(), app);
+        Path dataDir = options.dataDir();
+        KnownClasses known = dataDir != null && app.loader() instanceof AppLoader loader
+                ? KnownClasses.open(dataDir, loader, loader.storedNames())
+                : KnownClasses.NONE;
         Layers layers = Layers.of(
                 loop, network, store, options.config().controllers(), profile, new LinuxProcesses(), new Random());
         membership = layers.membership();
         MonitorNames names = new MonitorNames(options.config().credentials().secret());
         threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
-            space = new ObjectSpace(app, GuardedThreads.around(runtime), options.name(), known, carrier);
+            space = new ObjectSpace(app.loader(), GuardedThreads.around(runtime), options.name(), known, carrier);
             space.install();
             return space.application();
         });

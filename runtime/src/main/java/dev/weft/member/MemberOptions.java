@@ -2,7 +2,7 @@ package dev.weft.member;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.model.Address;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,6 @@ import dev.weft.Shared;
 import dev.weft.claims.Claim;
 import dev.weft.thread.Threads;
 import dev.weft.values.naming.FormerNames;
-import dev.weft.weave.AppLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -45,11 +44,8 @@ public final class KnownClasses {
         this.gone = gone;
     }
 
-    /** A client has no folder. */
-    public static KnownClasses open(@Nullable Path folder, AppCode app) {
-        if (folder == null || !(app.loader() instanceof AppLoader loader)) {
-            return NONE;
-        }
+    /** For a node, whose application has shared classes with these stored names. */
+    public static KnownClasses open(Path folder, ClassLoader loader, List<String> storedNames) {
         Path file = folder.resolve(FILE);
         Set<String> listed = new TreeSet<>();
         try {
@@ -65,7 +61,7 @@ public final class KnownClasses {
                 listed.stream().filter(name -> !isStoredName(name, loader)).toList();
         KnownClasses known = new KnownClasses(file, listed, gone);
         if (gone.isEmpty()) {
-            known.accept(loader.storedNames());
+            known.accept(storedNames);
         }
         return known;
     }

@@ -28,21 +28,21 @@ public final class ObjectSpace implements AutoCloseable {
     private final Backend backend;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
-    public ObjectSpace(AppCode code, Threads threads, String nodeName) {
-        this(code, threads, nodeName, KnownClasses.NONE, null);
+    public ObjectSpace(ClassLoader loader, Threads threads, String nodeName) {
+        this(loader, threads, nodeName, KnownClasses.NONE, null);
     }
 
     /** For a member. */
     public ObjectSpace(
-            AppCode code,
+            ClassLoader loader,
             Threads threads,
             String nodeName,
             KnownClasses knownClasses,
             @Nullable ContextCarrier carrier) {
         this.contexts = carrier == null ? null : new Contexts(carrier, threads, nodeName);
         this.knownClasses = knownClasses;
-        Catalog catalog = new Catalog(code.loader(), id -> new ThreadHandle<>(this, id, null));
-        Values values = new ValueCodec(code.loader(), catalog);
+        Catalog catalog = new Catalog(loader, id -> new ThreadHandle<>(this, id, null));
+        Values values = new ValueCodec(loader, catalog);
         this.threads = threads;
         this.messages = new Messages(values);
         this.calls = new Dispatch(threads, messages);

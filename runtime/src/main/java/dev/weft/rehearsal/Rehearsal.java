@@ -2,10 +2,11 @@ package dev.weft.rehearsal;
 
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
-import dev.weft.objects.AppCode;
 import dev.weft.spi.Backend;
 import dev.weft.thread.Outcome;
 import dev.weft.thread.Threads;
+import dev.weft.weave.AppCode;
+import dev.weft.weave.AppLoader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rehearsal implements AutoCloseable {
     /** Woven like an application's, with the classes nested in it. */
-    public static final String UNDERSTUDY = "dev.weft.rehearsal.Understudy";
+    public static final String UNDERSTUDY = AppLoader.REHEARSED_CLASS;
 
     /** The understudy's last line, as a client of a real cluster. */
     public static final String DONE = "done";

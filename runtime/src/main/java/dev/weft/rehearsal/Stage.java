@@ -2,13 +2,11 @@ package dev.weft.rehearsal;
 
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
-import dev.weft.member.Member;
 import dev.weft.membership.InertMembership;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
-import dev.weft.objects.AppCode;
 import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.placement.ShardMap;
@@ -17,6 +15,7 @@ import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.Threads;
+import dev.weft.weave.AppCode;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -56,7 +55,7 @@ public final class Stage implements AutoCloseable {
             Seat clientSeat = new Seat(CLIENT.incarnation);
             node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), NAMES, code.loader(), runtime -> {
                 space = new ObjectSpace(
-                        code, wrapper.apply((ThreadRuntime) runtime), NODE.name, KnownClasses.NONE, carrier);
+                        code.loader(), wrapper.apply((ThreadRuntime) runtime), NODE.name, KnownClasses.NONE, carrier);
                 return space.application();
             });
             client = new ThreadRuntime(

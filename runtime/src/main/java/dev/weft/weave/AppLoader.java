@@ -1,7 +1,6 @@
 package dev.weft.weave;
 
 import dev.weft.claims.Claim;
-import dev.weft.rehearsal.Rehearsal;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
 import java.net.URLClassLoader;
@@ -18,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class AppLoader extends URLClassLoader {
     private static final ClassLoader RUNTIME = Objects.requireNonNull(AppLoader.class.getClassLoader());
 
+    /** The runtime's class that is woven like an application's, with those nested in it, so that it can be rehearsed. */
+    public static final String REHEARSED_CLASS = "dev.weft.rehearsal.Understudy";
+
     private static final String CLAIM = Claim.CLASS.replace('.', '/');
-    private static final String UNDERSTUDY = Rehearsal.UNDERSTUDY.replace('.', '/');
+    private static final String UNDERSTUDY = REHEARSED_CLASS.replace('.', '/');
 
     static {
         registerAsParallelCapable();

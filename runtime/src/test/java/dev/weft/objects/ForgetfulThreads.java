@@ -11,6 +11,7 @@ import dev.weft.thread.Frame;
 import dev.weft.thread.Outcome;
 import dev.weft.thread.Threads;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.weave.AppCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,7 +57,7 @@ public final class ForgetfulThreads implements Threads {
     }
 
     public ObjectSpace install(AppCode code) {
-        ObjectSpace space = new ObjectSpace(code, this, "node");
+        ObjectSpace space = new ObjectSpace(code.loader(), this, "node");
         application = space.application();
         space.install();
         return space;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.loop.CarrierLoop;
-import dev.weft.objects.AppCode;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Backends;
+import dev.weft.weave.AppCode;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;

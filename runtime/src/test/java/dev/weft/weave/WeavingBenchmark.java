@@ -2,7 +2,6 @@ package dev.weft.weave;
 
 import dev.weft.Session;
 import dev.weft.Weft;
-import dev.weft.objects.AppCode;
 import dev.weft.objects.ForgetfulThreads;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.WovenCodeTest;

@@ -5,10 +5,10 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
-import dev.weft.objects.AppCode;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.Application;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.weave.AppCode;
 import java.util.Arrays;
 import java.util.List;
 
@@ -39,7 +39,7 @@ final class AppCheck {
     }
 
     private static Application application(AppCode code, Tool tool) {
-        return new ObjectSpace(code, tool.threads(), "check-app").application();
+        return new ObjectSpace(code.loader(), tool.threads(), "check-app").application();
     }
 
     private static void check(SavedState object, Application after, List<Application> before) {

@@ -4,7 +4,7 @@ import dev.weft.cli.common.AppOption;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.local.UserError;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import dev.weft.weave.ContestedFields.Finding;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import dev.weft.local.UserError;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -9,9 +9,9 @@ import dev.weft.local.UserError;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
-import dev.weft.objects.AppCode;
 import dev.weft.thread.SavedStates;
 import dev.weft.thread.ThreadRuntime;
+import dev.weft.weave.AppCode;
 import java.time.Duration;
 
 /** A command as a client of the cluster, with no application of its own. */

@@ -1,7 +1,7 @@
 package dev.weft.cli.common;
 
 import dev.weft.local.UserError;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.weft.local.Server;
 import dev.weft.local.UserError;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
-import dev.weft.objects.AppCode;
+import dev.weft.weave.AppCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

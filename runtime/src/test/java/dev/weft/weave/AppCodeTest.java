@@ -1,11 +1,10 @@
-package dev.weft.objects;
+package dev.weft.weave;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
 import dev.weft.Weft;
-import dev.weft.weave.ClassPath;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;

@@ -1,7 +1,5 @@
-package dev.weft.objects;
+package dev.weft.weave;
 
-import dev.weft.weave.AppLoader;
-import dev.weft.weave.ClassPath;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package dev.weft.objects;
+package dev.weft.inprocess;
 
 import dev.weft.Weft;
 import dev.weft.weave.AppLoader;

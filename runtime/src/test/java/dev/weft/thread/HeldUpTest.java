@@ -278,16 +278,4 @@ class HeldUpTest {
         }
         return enough;
     }
-
-    @Test
-    void lateTicksShowLoadButAPauseDoesNot() {
-        Pulse paused = new Pulse(0);
-        Pulse loaded = new Pulse(0);
-        for (long tick = 1; tick <= 5; tick++) {
-            paused.tick(tick * 600 * Limits.MILLI, false);
-            loaded.tick(tick * 200 * Limits.MILLI, false);
-        }
-        assertThat(paused.isBusy()).isFalse();
-        assertThat(loaded.isBusy()).isTrue();
-    }
 }

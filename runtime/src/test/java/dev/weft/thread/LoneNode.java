@@ -294,7 +294,7 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage = new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, Deps.NONE, Baggage.NONE, Reply.EMPTY);
+        Baggage baggage = baggage(0, Deps.NONE);
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
@@ -302,6 +302,10 @@ final class LoneNode implements AutoCloseable {
         Footprint footprint = new Footprint(1);
         footprint.push(PEER, 0);
         return footprint;
+    }
+
+    static Baggage baggage(int contended, Deps deps) {
+        return new Baggage(false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY);
     }
 
     void hear(Message message) {

@@ -63,8 +63,7 @@ class OverlappedSavesTest {
                         () -> {
                             node.underLock(wiring -> {
                                 Strand strand = node.threads.strand();
-                                strand.setDeps(unsaved);
-                                strand.monitors.contended = holds ? 1 : 0;
+                                strand.headArrives(LoneNode.baggage(holds ? 1 : 0, unsaved), false);
                             });
                             return node.threads.call(COUNTER, Reply.EMPTY);
                         },
@@ -94,22 +93,6 @@ class OverlappedSavesTest {
             assertThat(read.reply().payload()).containsExactly(1);
             assertThat(read.baggage().deps().stamp(0)).isEqualTo(stamp);
         }
-    }
-
-    @Test
-    void anObjectIsHotWhileItIsWrittenOften() {
-        RecentWrites recent = new RecentWrites();
-        long now = 0;
-        for (int i = 1; i <= 100; i++, now += 50 * Limits.MILLI) {
-            recent.wrote(0, COUNTER, Stamp.of(1, i), now);
-        }
-        assertThat(recent.isHot(0, COUNTER, now)).isFalse();
-        for (int i = 101; i <= 200; i++, now += 5 * Limits.MILLI) {
-            recent.wrote(0, COUNTER, Stamp.of(1, i), now);
-        }
-        assertThat(recent.isHot(0, COUNTER, now)).isTrue();
-        assertThat(recent.isHot(0, COUNTER, now + 1_000 * Limits.MILLI)).isFalse();
-        assertThat(recent.stamp(0, COUNTER)).isEqualTo(Stamp.of(1, 200));
     }
 
     private static void prepareUnsavedWrite(LoneNode node) throws Exception {

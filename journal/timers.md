@@ -33,8 +33,9 @@ make every shard pay.
 | A key can be named by its due time. | A `set` with no delay, between a firing's release and its delete, would write the key that is about to go (by reasoning). | A random ID. |
 | `exists` and then a call will do for a firing. | It drops the key of an object whose constructor is still running, and remakes one that is deleted in between (by reasoning). | One operation that waits for the constructor and never runs it. |
 | One firing for each wake-up. | Each waits for a save, so a busy depot that awaits each plan's thread would fall behind for ever (by reasoning). | A firing takes all that have gathered. 20,000 threads awaited by one object in 4.6 s left no backlog. |
-| A wake-up that the state lists is there. | A version with a `transient` field uses it up without saving; back on the old version it would hide new timers. | Only those still ahead are trusted. |
+| A wake-up that the state lists is there. | A version with a `transient` field uses it up without saving; back on the old version it would hide new timers (by reasoning). | Only those still ahead are trusted. |
 | Listing a shard's keys takes about 10 ms. | With 31,000 keys, 12,500 of them wake-ups, it held the loop for 20 to 91 ms a shard, and 200 ms for one node's three. | 128 parts, 2 ms apart. All eight shards were listed 0.47 s after the kill. |
+| A load hook can be run as a constructor is. | A thread that died in a `synchronized` one hung the object: the undoing waited for the next thread's hook, which waited for the monitor. Constructors had the same bug. | A body that is given up takes its hold's changes with it. |
 | A join is a cheap way to await a thread. | The origin encodes and sends the result. | A join that asks for none. |
 
 Polling `isAlive` for awaited threads was rejected: with 30,000 live threads, once a second is almost as many messages as the plans' own.

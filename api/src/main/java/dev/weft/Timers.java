@@ -17,7 +17,7 @@ import java.util.List;
  * }
  *
  * @OnTimer
- * private void expire(String seat) {
+ * void expire(String seat) {
  *     held.remove(seat);
  * }
  * }</pre>

@@ -43,14 +43,14 @@ class TimerOwnerTest {
                         "dev.weft.spi.TimerTable$WakeUp[dueMillis, thread, id]");
     }
 
-    private record Bell(World world) {
+    record Bell(World world) {
         @OnTimer
         void ring(String name) {
             world.ring(name);
         }
     }
 
-    private static final class World extends TimerOwner {
+    static final class World extends TimerOwner {
         private final Random random;
         private final Timers timers;
         private final List<WakeUp> kept = new ArrayList<>();
@@ -104,7 +104,7 @@ class TimerOwnerTest {
 
         private void pass(long millis) throws ReflectiveOperationException {
             now += millis;
-            for (List<WakeUp> due; !(due = due()).isEmpty(); ) {
+            for (List<WakeUp> due = due(); !due.isEmpty(); due = due()) {
                 List<WakeUp> batch = due.subList(0, 1 + random.nextInt(due.size()));
                 Fired[] fired = new Fired[1];
                 boolean saved = hold(() -> fired[0] = fire(new Bell(this), batch, false));

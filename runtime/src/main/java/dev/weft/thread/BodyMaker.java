@@ -31,10 +31,28 @@ final class BodyMaker {
         } finally {
             try (var _ = site.loop.lock()) {
                 TaskGroup.end(cell, body == null ? TaskGroup.State.UNDONE : TaskGroup.State.RELEASED);
+                if (body == null) {
+                    giveUp(strand, cell);
+                }
                 cell.setBody(body);
                 cell.endMaking();
             }
         }
+    }
+
+    /**
+     * The half-made body goes, with all that was written in it. So a dead maker's hold leaves nothing to undo, which
+     * could only wait for the next maker while that waits for the monitor. Those who were let into a load fail.
+     */
+    private static void giveUp(Strand maker, Cell cell) {
+        if (cell.history != null) {
+            for (Frame frame : cell.frames.all()) {
+                if (frame.strand != maker) {
+                    frame.strand.kill("it was inside " + cell.ref + ", whose load failed");
+                }
+            }
+        }
+        cell.dropBody();
     }
 
     /** The strand is about to call an object. */

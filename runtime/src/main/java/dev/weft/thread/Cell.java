@@ -297,8 +297,8 @@ final class Cell extends Monitor {
         body = made;
     }
 
-    /** The object has been deleted, so its body and the hold's changes no longer count. */
-    void deleted() {
+    /** The object has been deleted, or could not be made. Its body and the hold's changes no longer count. */
+    void dropBody() {
         body = null;
         heldTouched = 0;
         mustStay = false;

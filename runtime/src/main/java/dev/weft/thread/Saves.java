@@ -99,7 +99,7 @@ final class Saves {
             app.deleted(cell.body);
         }
         try (var _ = site.loop.lock()) {
-            cell.deleted();
+            cell.dropBody();
         }
         return existed;
     }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.LogicalThread;
+import dev.weft.OnLoad;
 import dev.weft.RefusedError;
 import dev.weft.Retry;
+import dev.weft.Shared;
 import dev.weft.TestSession;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
@@ -82,6 +85,7 @@ class InProcessTimersTest {
             try (TestSession session = Weft.runInProcess()) {
                 copiesAndRefuses();
                 failsAndUndoes(session);
+                aThreadThatFailsInAHookLeavesTheObjectToTheNext(session);
                 timePasses(session);
                 Everywhere.main(args);
             }
@@ -89,6 +93,38 @@ class InProcessTimersTest {
             assertThatThrownBy(() -> vacuous.failBefore(Box.class, "ad")).hasMessageContaining("no instance method");
             vacuous.failBefore(Box.class, "add");
             assertThatThrownBy(vacuous::close).hasMessageContaining("never came");
+        }
+
+        @Shared
+        static class Slow {
+            private final List<String> loads = new ArrayList<>();
+
+            @OnLoad
+            synchronized void loaded() throws InterruptedException {
+                loads.add("once");
+                Box gate = Weft.get(Box.class, "gate");
+                gate.add(1);
+                gate.awaitCount(2);
+                gate.count();
+            }
+
+            synchronized int loads() {
+                return loads.size();
+            }
+        }
+
+        /** The next thread's hook queues for the monitor, so the undoing must not wait for that hook. */
+        private static void aThreadThatFailsInAHookLeavesTheObjectToTheNext(TestSession session) throws Exception {
+            Slow slow = Weft.get(Slow.class, "slow");
+            Box gate = Weft.get(Box.class, "gate");
+            LogicalThread<Integer> first = Weft.start(slow::loads);
+            gate.awaitCount(1);
+            LogicalThread<Integer> next = Weft.start(slow::loads);
+            assertThatThrownBy(() -> next.join(Duration.ofMillis(100))).isInstanceOf(TimeoutException.class);
+            session.failBefore(Box.class, "count");
+            gate.add(1);
+            assertThatThrownBy(first::join).hasCauseInstanceOf(ThreadFailedError.class);
+            assertThat(next.join(Duration.ofSeconds(20))).isEqualTo(1);
         }
 
         private static void copiesAndRefuses() throws Exception {

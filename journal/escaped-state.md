@@ -35,7 +35,7 @@ The first design had turned a barrier down, because "it costs all code, and cann
 were wrong guesses. It costs one load until some object reaches outside itself. And the JDK changes a part only when
 woven code passes it that part or a view of it, and a view leads to its collection by final fields.
 
-The safety argument is at the top of `objects.Parts`.
+The safety argument is at the top of `objects.barrier.Parts`.
 
 ## Details that took a second try
 

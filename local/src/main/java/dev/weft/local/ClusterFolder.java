@@ -5,7 +5,7 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
-import dev.weft.weave.ClassPath;
+import dev.weft.weave.hierarchy.ClassPath;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;

@@ -1,7 +1,7 @@
 package dev.weft.inprocess;
 
 import dev.weft.model.Ref;
-import dev.weft.objects.SharedType;
+import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.Threads;
 import java.lang.reflect.InvocationTargetException;

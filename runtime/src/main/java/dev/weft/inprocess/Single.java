@@ -2,7 +2,7 @@ package dev.weft.inprocess;
 
 import dev.weft.Weft;
 import dev.weft.weave.AppLoader;
-import dev.weft.weave.ClassPath;
+import dev.weft.weave.hierarchy.ClassPath;
 import java.nio.file.Path;
 import java.util.List;
 

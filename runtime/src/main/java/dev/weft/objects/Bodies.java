@@ -1,7 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.RefusedError;
-import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.inspect.Metric;
@@ -9,6 +7,13 @@ import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
 import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.barrier.SemaphorePermits;
+import dev.weft.objects.barrier.Tracking;
+import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Immutables;
+import dev.weft.objects.shared.Operation;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
@@ -30,7 +35,6 @@ import org.slf4j.LoggerFactory;
 
 /** The owner's side: makes, loads and saves bodies, and runs requests on them. */
 final class Bodies implements Application {
-    private static final ScopedValue<Birth> BIRTH = ScopedValue.newInstance();
 
     private static final Logger LOG = LoggerFactory.getLogger(Bodies.class);
 
@@ -42,35 +46,11 @@ final class Bodies implements Application {
     private final Values values;
     private final Messages messages;
 
-    /** The identity that the constructor now running is to take. */
-    private record Birth(Identity identity, Frame frame) {}
-
     Bodies(ObjectSpace space, Catalog catalog, Values values, Messages messages) {
         this.space = space;
         this.catalog = catalog;
         this.values = values;
         this.messages = messages;
-    }
-
-    /** The identity of the calling thread's innermost frame, whose constructor may still be working out arguments. */
-    static Identity identityIn(Frame frame) {
-        return frame.hasBody() ? Identity.require(frame.body()) : BIRTH.get().identity();
-    }
-
-    /** The identity of an instance whose constructor has just called Object's; null for a plain one. */
-    static @Nullable Identity identify(Object instance) {
-        Class<?> type = instance.getClass();
-        Birth birth = BIRTH.isBound() ? BIRTH.get() : null;
-        if (birth != null && birth.identity().type.type == type && birth.identity().body == null) {
-            birth.identity().body = instance;
-            birth.frame().bind(instance);
-            return birth.identity();
-        }
-        if (type.isAnnotationPresent(Shared.class)) {
-            throw new RefusedError(type.getName() + " is a shared class, and `new` would make an object that no other"
-                    + " process can find. Use Weft.get(" + type.getSimpleName() + ".class, key).");
-        }
-        return null;
     }
 
     @Override
@@ -87,14 +67,14 @@ final class Bodies implements Application {
     public Object construct(Frame frame) throws Throwable {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
         space.knownClasses.requireNoOrphans(identity.type, space.threads);
-        identity.constructing = true;
+        identity.setConstructing(true);
         try {
-            Object body = ScopedValue.where(BIRTH, new Birth(identity, frame)).call(identity.type::construct);
+            Object body = Births.construct(identity, frame);
             identity.type.callbacks.onLoad(body);
             return body;
         } finally {
-            Permits.settle(frame);
-            identity.constructing = false;
+            SemaphorePermits.settle(frame);
+            identity.setConstructing(false);
             identity.left();
         }
     }
@@ -108,7 +88,7 @@ final class Bodies implements Application {
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         Object body = identity.type.blank(identity);
-        identity.body = body;
+        identity.bind(body);
         bind.accept(body);
         Parts.loading(identity, () -> catalog.loading(body, () -> values.load(body, state)));
         return body;
@@ -126,6 +106,7 @@ final class Bodies implements Application {
             }
             frame.method = operation.method;
             @Nullable Object[] arguments = messages.arguments(in);
+            Dispatch.exposeFor(operation);
             Contexts contexts = space.contexts;
             Object result = contexts == null
                     ? operation.run(frame, arguments)
@@ -134,7 +115,7 @@ final class Bodies implements Application {
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
-            Permits.settle(frame);
+            SemaphorePermits.settle(frame);
             identity.left();
         }
     }
@@ -201,7 +182,7 @@ final class Bodies implements Application {
 
     @Override
     public boolean wasPart(Object body, byte[] state, Object object) {
-        return catalog.wasPart(body, state, object);
+        return Identity.require(body).wasPart(state, object);
     }
 
     @Override
@@ -235,7 +216,7 @@ final class Bodies implements Application {
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
-        Identity.require(body).tracker = null;
+        Identity.require(body).setTracker(null);
         Parts.undoing(Identity.require(body));
         long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));
@@ -261,7 +242,7 @@ final class Bodies implements Application {
     @Override
     public void deleted(Object body) {
         Identity identity = Identity.require(body);
-        identity.deleted = true;
+        identity.markDeleted();
         Parts.deleted(identity);
     }
 }

@@ -1,6 +1,9 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.objects.shared.Immutables;
+import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.Use;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;

@@ -4,18 +4,17 @@ import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.IdentityMap;
+import dev.weft.objects.shared.SharedType;
 import dev.weft.values.Values;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.naming.FormerNames;
-import dev.weft.values.object.Reachable;
 import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +55,14 @@ final class Catalog implements Values.References {
     /** Reads state into a new body, whose transient fields' initialisers may call its methods. */
     void loading(Object body, Runnable read) {
         Identity identity = Identity.require(body);
-        identity.loader = identity.type.hasTransients() ? Thread.currentThread() : null;
+        identity.setLoader(identity.type.hasTransients() ? Thread.currentThread() : null);
         try {
             filling(body, () -> {
                 read.run();
                 return 0;
             });
         } finally {
-            identity.loader = null;
+            identity.setLoader(null);
         }
     }
 
@@ -93,36 +92,13 @@ final class Catalog implements Values.References {
     public void putTable(Object body, byte[] state, @Nullable ObjectTable table) {
         Identity identity = Identity.of(body);
         if (identity != null) {
-            identity.tableState = state;
-            identity.table = table;
-            identity.listed = null;
+            identity.putTable(state, table);
         }
     }
 
     @Override
     public @Nullable ObjectTable maybeTable(Object body, byte[] state) {
-        Identity identity = Identity.require(body);
-        return Arrays.equals(identity.tableState, state) ? identity.table : null;
-    }
-
-    /** Whether the object was in the body when it was last written as that state, or read from it. */
-    boolean wasPart(Object body, byte[] state, Object object) {
-        Identity identity = Identity.require(body);
-        Identity.Listed listed = identity.listed;
-        if (listed == null || listed.table() != identity.table) {
-            ObjectTable table = maybeTable(body, state);
-            if (table == null) {
-                return false;
-            }
-            // With what lies inside the JDK's collections, which is what an iterator changes.
-            Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
-            Reachable.walk(
-                    table.objects().stream().skip(1).toArray(),
-                    value -> !Immutables.isAtom(value) && objects.add(value));
-            listed = new Identity.Listed(table, objects);
-            identity.listed = listed;
-        }
-        return listed.objects().contains(object);
+        return Identity.require(body).maybeTable(state);
     }
 
     @Override
@@ -135,7 +111,7 @@ final class Catalog implements Values.References {
     public Object handle(Ref ref) {
         SharedType type = typeOf(ref);
         Identity filling = type.mayReachItself && FILLING.isBound() ? FILLING.get() : null;
-        return filling != null && filling.ref.equals(ref) ? Objects.requireNonNull(filling.body) : type.handle(ref);
+        return filling != null && filling.ref.equals(ref) ? Objects.requireNonNull(filling.body()) : type.handle(ref);
     }
 
     @Override

@@ -5,6 +5,8 @@ import dev.weft.RefusedError;
 import dev.weft.Timers;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Backend;
 import dev.weft.spi.TimerOwner;
 import dev.weft.thread.ClassInits;

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.claims.Claim;
+import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.Threads;
 import dev.weft.values.naming.FormerNames;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package dev.weft.objects;
 
 import dev.weft.context.Contexts;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Backends;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.Application;
-import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
@@ -17,7 +17,7 @@ public final class ObjectSpace implements AutoCloseable {
 
     final Threads threads;
     final Messages messages;
-    final Dispatch calls;
+    private final Dispatch calls;
     final TimerCalls timers;
     final Bodies bodies;
     final KnownClasses knownClasses;
@@ -64,6 +64,7 @@ public final class ObjectSpace implements AutoCloseable {
     /** As {@link #install}, but only for woven code. Returns what the public API would have used. */
     public Backend installHooks() {
         installed = this;
+        CurrentThreads.set(threads);
         return backend;
     }
 
@@ -77,26 +78,17 @@ public final class ObjectSpace implements AutoCloseable {
     /** Undoes {@link #installHooks}. Takes no lock, since {@code Weft.connect} holds the API's while it waits for this. */
     public void removeHooks() {
         if (installed == this) {
+            CurrentThreads.set(null);
             installed = null;
         }
     }
 
-    /** Null while this process is in no cluster. Woven code runs then too. */
-    static @Nullable ObjectSpace installed() {
-        return installed;
-    }
-
-    static ObjectSpace current() {
+    /** What woven code calls other objects through. */
+    public static Dispatch currentDispatch() {
         ObjectSpace space = installed;
         if (space == null) {
-            throw new IllegalStateException("This shared object's session has been closed. Connect again to use it.");
+            throw CurrentThreads.closed();
         }
-        return space;
-    }
-
-    /** The calling thread's innermost frame, if any. */
-    static @Nullable Frame frame() {
-        ObjectSpace space = installed;
-        return space == null ? null : space.threads.frame();
+        return space.calls;
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A logical thread, as applications hold it. Handles with one ID are equal. */
-final class ThreadHandle<V> implements LogicalThread<V> {
+public final class ThreadHandle<V> implements LogicalThread<V> {
     private final ObjectSpace space;
     private final ThreadId id;
 

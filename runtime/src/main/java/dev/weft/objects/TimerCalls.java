@@ -3,11 +3,16 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.Timers;
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.Stores;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
 import dev.weft.spi.TimerOwner;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
+import dev.weft.thread.Barrier;
 import dev.weft.thread.Frame;
 import dev.weft.thread.Threads;
 import dev.weft.timers.WakeUpKey;
@@ -43,7 +48,7 @@ final class TimerCalls {
                 || !timers.equals(Callbacks.of(frame.body().getClass()).timersOf(frame.body()))) {
             throw TimerOwner.notOwned();
         }
-        if (!threads.holds(frame.ref()) && !Identity.require(frame.body()).constructing) {
+        if (!threads.holds(frame.ref()) && !Identity.require(frame.body()).isConstructing()) {
             throw TimerOwner.notHeld(frame.body());
         }
         return new Owner(frame, timers);
@@ -121,9 +126,13 @@ final class TimerCalls {
             Field field =
                     Objects.requireNonNull(Callbacks.of(frame.body().getClass()).timersField());
             frame.reach(1L << SharedType.bit(field));
-            Hooks.changing(timers);
+            if (Barrier.isOn()) {
+                Stores.before(timers);
+            }
             store.run();
-            Hooks.changed(timers);
+            if (Barrier.isOnNow()) {
+                Stores.after(timers);
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.objects.shared.Operation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

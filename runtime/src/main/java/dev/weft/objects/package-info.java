@@ -1,8 +1,7 @@
 /**
- * Shared objects as application code meets them: handles, calls, and the public API, on top of logical threads.
- *
- * <p>Woven code calls {@link dev.weft.objects.Hooks} and {@link dev.weft.objects.Substitutes}. A call leaves through
- * {@code Dispatch} and arrives in {@code Bodies}. {@code Parts} keeps all but an object's own frames and {@code
- * Tasks} from changing its state.
+ * Shared objects on top of logical threads: the public API, and calls as requests and replies. A call leaves through
+ * {@link dev.weft.objects.Dispatch} and arrives in {@code Bodies}; {@link dev.weft.objects.ObjectSpace} puts the parts
+ * together. This package builds on {@code shared}, {@code barrier} and {@code task}, in that order, and woven code
+ * comes in through {@code hooks}.
  */
 package dev.weft.objects;

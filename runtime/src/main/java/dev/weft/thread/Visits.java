@@ -30,9 +30,9 @@ final class Visits {
             "dev.weft.objects.Dispatch.inside");
 
     /** A task has a frame only once it has changed its giver's state. */
-    private static final String TASK = "dev.weft.objects.Tasks.perform";
+    private static final String TASK = "dev.weft.objects.task.Tasks.perform";
 
-    private static final String WRAPPER = "dev.weft.objects.TaskWrapper$$";
+    private static final String WRAPPER = "dev.weft.objects.task.TaskWrapper$$";
 
     private static final List<String> RUNTIME = Stream.of(
                     "objects", "thread", "values", "context", "loop", "spi", "cli", "console")

@@ -1,5 +1,6 @@
 package dev.weft.weave;
 
+import dev.weft.weave.hierarchy.ClassPath;
 import java.nio.file.Path;
 import java.util.List;
 

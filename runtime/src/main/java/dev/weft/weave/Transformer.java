@@ -1,5 +1,10 @@
 package dev.weft.weave;
 
+import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.Ancestors;
+import dev.weft.weave.hierarchy.ClassPath;
+import dev.weft.weave.hierarchy.Hierarchy;
+import dev.weft.weave.rewrite.Weaver;
 import java.io.File;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.ref.WeakReference;

@@ -5,6 +5,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.Application;
 import dev.weft.thread.Frame;
@@ -289,12 +290,12 @@ public final class ForgetfulThreads implements Threads {
 
     /** Clears the mark that a call to another object clears. */
     public static void forgetReads() {
-        Objects.requireNonNull(ObjectSpace.frame()).hasRead = false;
+        Objects.requireNonNull(CurrentThreads.frame()).hasRead = false;
     }
 
     /** Whether the calling code would take on its object's dependencies. */
     public static boolean hasUsedState() {
-        Frame frame = Objects.requireNonNull(ObjectSpace.frame());
+        Frame frame = Objects.requireNonNull(CurrentThreads.frame());
         return frame.hasRead || frame.keepsPart || frame.touched() != 0;
     }
 }

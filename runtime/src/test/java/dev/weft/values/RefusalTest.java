@@ -87,7 +87,7 @@ class RefusalTest {
                 new ThreadLocal<>(),
                 new CompletableFuture<>(),
                 new java.util.WeakHashMap<>(),
-                new dev.weft.objects.WeakHandles.WeakMap<>(Map.of("a", 1)),
+                new dev.weft.objects.hooks.WeakHandles.WeakMap<>(Map.of("a", 1)),
                 new java.security.SecureRandom(),
                 new Out(),
                 (Runnable) () -> {},

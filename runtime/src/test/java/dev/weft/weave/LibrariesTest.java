@@ -2,6 +2,9 @@ package dev.weft.weave;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.ClassPath;
+import dev.weft.weave.rewrite.Weaver;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,181 @@
+package dev.weft.objects.barrier;
+
+import dev.weft.objects.shared.Immutables;
+import dev.weft.thread.Barrier;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.reflect.Fields;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.net.DatagramPacket;
+import java.nio.Buffer;
+import java.util.Collection;
+import java.util.Formatter;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Parts} knows of one class. */
+public final class PartType {
+    private static final ClassValue<PartType> TYPES = new ClassValue<>() {
+        @Override
+        protected PartType computeValue(Class<?> type) {
+            return new PartType(type);
+        }
+    };
+
+    /** Each class's, in the slot of its hash if that was free. It spares most changes the ClassValue. */
+    private static final @Nullable PartType[] CACHE = new PartType[1 << 12];
+
+    /** Whether an object of it can be changed in itself, and not only through what it holds. */
+    final boolean isChangeable;
+
+    /** Whether it is one of the JDK's collections that throw at any attempt to change them. */
+    final boolean isReadOnly;
+
+    /** For a view, an iterator or a wrapper of the JDK's: the objects that a change to it goes to. */
+    final List<Function<Object, @Nullable Object>> backings;
+
+    private final boolean isView;
+
+    /** Whether an object of it has ever been claimed. */
+    private boolean claimed;
+
+    /** Whether every thread knows that. */
+    private volatile boolean announced;
+
+    private final Class<?> type;
+
+    private PartType(Class<?> type) {
+        this.type = type;
+        List<Field> fields = fields(type);
+        isReadOnly = Immutables.isReadOnlyCollection(type) && !Iterator.class.isAssignableFrom(type);
+        isChangeable = type.isArray()
+                || (!isReadOnly && fields.stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
+        backings =
+                fields.stream().filter(PartType::isBacking).map(Fields::getter).toList();
+        isView = !isReadOnly && !backings.isEmpty();
+    }
+
+    static PartType of(Object value) {
+        Class<?> type = value.getClass();
+        PartType cached = CACHE[slot(type)];
+        return cached != null && cached.type == type ? cached : lookUp(type);
+    }
+
+    private static PartType lookUp(Class<?> type) {
+        PartType found = TYPES.get(type);
+        if (CACHE[slot(type)] == null) {
+            CACHE[slot(type)] = found;
+        }
+        return found;
+    }
+
+    /** Whether the value is known to be neither a part nor a view of one. */
+    public static boolean isIgnored(Object value) {
+        Class<?> type = value.getClass();
+        PartType cached = CACHE[slot(type)];
+        return cached != null
+                && cached.type == type
+                && !cached.isView
+                && !(cached.claimed && IdentityHashes.mayHaveOne(value));
+    }
+
+    /** As {@link #isIgnored}, after a change. The fence keeps the look at the object from passing the change. */
+    static boolean isStillIgnored(Object value) {
+        Class<?> type = value.getClass();
+        PartType cached = CACHE[slot(type)];
+        boolean known = cached != null && cached.type == type && !cached.isView;
+        if (known && !cached.claimed) {
+            return true;
+        }
+        VarHandle.fullFence();
+        return known && !IdentityHashes.mayHaveOne(value);
+    }
+
+    boolean mayBeClaimed() {
+        return claimed;
+    }
+
+    /**
+     * Comes before an object of this class is claimed. A thread that changes one meanwhile has either finished the change
+     * before the fence, or looks at the flags after it.
+     */
+    void claiming() {
+        if (!announced) {
+            claimed = isChangeable;
+            Barrier.switchOn();
+            if (isChangeable) {
+                Barrier.fenceAllThreads();
+            }
+            announced = true;
+        }
+    }
+
+    /**
+     * Whether the value is a collection with no data of its own, which only shows the target. Whoever keeps one in a field of
+     * the target has changed nothing that a save could lose.
+     */
+    public static boolean isViewOf(Object target, Object value) {
+        Class<?> type = value.getClass();
+        List<Field> own = fields(type).stream()
+                .filter(field -> field.getDeclaringClass().getClassLoader() != null
+                        || !Modifier.isAbstract(field.getDeclaringClass().getModifiers()))
+                .toList();
+        return !own.isEmpty()
+                && own.stream()
+                        .allMatch(
+                                field -> Modifier.isFinal(field.getModifiers()) && Fields.read(field, value) == target);
+    }
+
+    /** Whether {@code get} or {@code next} changes the value. */
+    static boolean isChangedByReads(Object value) {
+        return value instanceof Iterator
+                || (value instanceof LinkedHashMap && Boolean.TRUE.equals(AccessOrder.GETTER.apply(value)));
+    }
+
+    private static int slot(Class<?> type) {
+        return System.identityHashCode(type) & (CACHE.length - 1);
+    }
+
+    private static List<Field> fields(Class<?> type) {
+        try {
+            return Fields.of(type);
+        } catch (NoClassDefFoundError _) {
+            return List.of(); // it names a missing class, so it cannot be saved
+        }
+    }
+
+    /** A view never changes what it shows, so the field is final. Other collections keep their arrays to themselves. */
+    private static boolean isBacking(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        if (owner == DatagramPacket.class || owner == Formatter.class) {
+            return field.getType() == byte[].class || field.getType() == Appendable.class;
+        }
+        if (owner.getClassLoader() != null || !Modifier.isFinal(field.getModifiers())) {
+            return false;
+        }
+        if (MemorySegment.class.isAssignableFrom(owner)) {
+            return field.getType() == Object.class; // a heap segment's array
+        }
+        return field.getType().isArray()
+                ? Buffer.class.isAssignableFrom(owner)
+                        || owner.getName().equals("java.util.Arrays$ArrayList")
+                        || owner.getName().matches("java\\.util\\.concurrent\\.atomic\\.Atomic\\w+Array")
+                : Stream.of(Collection.class, Map.class, Iterator.class, Map.Entry.class, Buffer.class)
+                        .anyMatch(container -> container.isAssignableFrom(field.getType()));
+    }
+
+    private static final class AccessOrder {
+        static final Function<Object, @Nullable Object> GETTER = Fields.of(LinkedHashMap.class).stream()
+                .filter(field -> field.getName().equals("accessOrder"))
+                .map(Fields::getter)
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,323 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.model.ThreadId;
+import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.SharedObject;
+import dev.weft.objects.task.Tasks;
+import dev.weft.spi.SharedClasses;
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicMarkableReference;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.concurrent.atomic.AtomicStampedReference;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls in place of JDK methods that would not see through a handle, or that release a lock. Each public
+ * method here replaces the one of the same name; an instance method's receiver is its first parameter.
+ */
+@SuppressWarnings({"WaitNotInLoop", "LockNotBeforeTry"}) // the application's code has the loops and the try blocks
+public final class Substitutes {
+    private static final int THREAD_NUMBER_BITS = 40;
+
+    private Substitutes() {}
+
+    // Monitors
+
+    public static void wait(Object monitor) throws InterruptedException {
+        wait(monitor, 0, 0);
+    }
+
+    public static void wait(Object monitor, long millis) throws InterruptedException {
+        wait(monitor, millis, 0);
+    }
+
+    public static void wait(Object monitor, long millis, int nanos) throws InterruptedException {
+        Identity identity = Identity.of(monitor);
+        if (identity == null) {
+            Hooks.checkpoint();
+            monitor.wait(millis, nanos);
+        } else if (millis < 0) {
+            throw new IllegalArgumentException("timeout value is negative");
+        } else if (nanos < 0 || nanos > 999_999) {
+            throw new IllegalArgumentException("nanosecond timeout value out of range");
+        } else {
+            long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
+            // A wait of over a century has no limit, and no deadline that could overflow.
+            threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+        }
+    }
+
+    public static void timedWait(TimeUnit unit, Object monitor, long timeout) throws InterruptedException {
+        if (timeout > 0) {
+            wait(monitor, unit.toMillis(timeout), (int) (unit.toNanos(timeout) % 1_000_000));
+        }
+    }
+
+    public static void notify(Object monitor) {
+        Identity identity = Identity.of(monitor);
+        if (identity == null) {
+            monitor.notify();
+        } else {
+            threads().signal(identity.ref, false);
+        }
+    }
+
+    public static void notifyAll(Object monitor) {
+        Identity identity = Identity.of(monitor);
+        if (identity == null) {
+            monitor.notifyAll();
+        } else {
+            threads().signal(identity.ref, true);
+        }
+    }
+
+    public static boolean holdsLock(Object monitor) {
+        Identity identity = Identity.of(monitor);
+        return identity == null ? Thread.holdsLock(monitor) : threads().holds(identity.ref);
+    }
+
+    private static Threads threads() {
+        return CurrentThreads.require();
+    }
+
+    // Locks, which belong to a Java thread and are not saved as held
+
+    public static void lock(Lock lock) {
+        Hooks.locking();
+        if (CurrentThreads.frame() != null && lock.getClass().getClassLoader() == null) {
+            lockUnlessDead(lock);
+        } else {
+            lock.lock();
+        }
+        count(lock, 1);
+    }
+
+    /** Only an interrupt can wake a dead thread, and the holder may be dead too, so that it would never unlock. */
+    private static void lockUnlessDead(Lock lock) {
+        boolean interrupted = false;
+        while (true) {
+            try {
+                lock.lockInterruptibly();
+                break;
+            } catch (InterruptedException e) {
+                Hooks.woke();
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    public static void lockInterruptibly(Lock lock) throws InterruptedException {
+        Hooks.locking();
+        lock.lockInterruptibly();
+        count(lock, 1);
+    }
+
+    public static boolean tryLock(Lock lock) {
+        Hooks.locking();
+        boolean locked = lock.tryLock();
+        count(lock, locked ? 1 : 0);
+        return locked;
+    }
+
+    public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
+        Hooks.locking();
+        boolean locked = lock.tryLock(time, unit);
+        count(lock, locked ? 1 : 0);
+        return locked;
+    }
+
+    public static void unlock(Lock lock) {
+        try {
+            Hooks.checkpoint();
+        } finally {
+            lock.unlock();
+            count(lock, -1);
+        }
+    }
+
+    private static void count(Lock lock, int change) {
+        Frame frame = CurrentThreads.frame();
+        if (change != 0 && frame != null && Identity.of(lock) == null) {
+            Identity identity = Births.identityIn(frame);
+            Identity.Hold hold = new Identity.Hold(lock, frame.thread(), Thread.currentThread());
+            if (change < 0 && frame.isVisiting() && !identity.isLockedBy(Thread.currentThread())) {
+                return; // a task took the lock before it entered the frame
+            }
+            if (change > 0) {
+                identity.locked(hold);
+            } else {
+                identity.unlocked(hold);
+            }
+            threads().pin(change);
+        }
+    }
+
+    // Executors, which may have a wrapper in a lambda's place
+
+    public static boolean remove(ThreadPoolExecutor executor, Runnable task) {
+        return executor.remove(Tasks.queued(task, executor.getQueue()));
+    }
+
+    public static List<Runnable> shutdownNow(ExecutorService executor) {
+        List<Runnable> waiting = executor.shutdownNow();
+        return executor.getClass().getClassLoader() != null
+                ? waiting
+                : waiting.stream().map(Tasks::unwrap).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    // Reflection, where frameworks would act on what the weaver has added
+
+    public static Class<?>[] getInterfaces(Class<?> type) {
+        return without(type, type.getInterfaces(), face -> face == SharedObject.class);
+    }
+
+    public static Type[] getGenericInterfaces(Class<?> type) {
+        return without(type, type.getGenericInterfaces(), face -> face == SharedObject.class);
+    }
+
+    public static Constructor<?>[] getDeclaredConstructors(Class<?> type) {
+        return without(
+                type,
+                type.getDeclaredConstructors(),
+                made -> List.of(made.getParameterTypes()).contains(Identity.class));
+    }
+
+    private static <T> T[] without(Class<?> type, T[] members, Predicate<T> added) {
+        return SharedObject.class.isAssignableFrom(type)
+                ? Arrays.stream(members).filter(added.negate()).toArray(length -> Arrays.copyOf(members, length))
+                : members;
+    }
+
+    // Identity
+
+    /** Inside an object, each call may run on another Java thread. Code that remembers an owner needs one number. */
+    public static long threadId(Thread thread) {
+        if (thread != Thread.currentThread() || CurrentThreads.frame() == null) {
+            return thread.threadId();
+        }
+        ThreadId id = threads().current();
+        return id.origin() << THREAD_NUMBER_BITS | id.number();
+    }
+
+    @SuppressWarnings("deprecation") // a subclass may override it
+    public static long getId(Thread thread) {
+        long id = thread.getId();
+        return id == thread.threadId() ? threadId(thread) : id;
+    }
+
+    public static int identityHashCode(@Nullable Object value) {
+        return Hooks.identityHash(value);
+    }
+
+    public static String toIdentityString(Object value) {
+        return value.getClass().getName() + "@" + Integer.toHexString(Hooks.identityHash(value));
+    }
+
+    public static boolean compareAndSet(AtomicReference<Object> atomic, Object expected, Object value) {
+        return Hooks.same(compareAndExchange(atomic, expected, value), expected);
+    }
+
+    public static boolean weakCompareAndSetPlain(AtomicReference<Object> atomic, Object expected, Object value) {
+        return compareAndSet(atomic, expected, value);
+    }
+
+    public static boolean weakCompareAndSetVolatile(AtomicReference<Object> atomic, Object expected, Object value) {
+        return compareAndSet(atomic, expected, value);
+    }
+
+    public static Object compareAndExchange(AtomicReference<Object> atomic, Object expected, Object value) {
+        return exchange(expected, instance -> atomic.compareAndExchange(instance, value));
+    }
+
+    public static boolean compareAndSet(
+            AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
+        return Hooks.same(compareAndExchange(atomics, index, expected, value), expected);
+    }
+
+    public static Object compareAndExchange(
+            AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
+        return exchange(expected, instance -> atomics.compareAndExchange(index, instance, value));
+    }
+
+    public static boolean compareAndSet(
+            AtomicReferenceFieldUpdater<Object, Object> updater, Object target, Object expected, Object value) {
+        return set(expected, () -> updater.get(target), instance -> updater.compareAndSet(target, instance, value));
+    }
+
+    public static boolean compareAndSet(
+            AtomicStampedReference<Object> atomic, Object expected, Object value, int stamp, int newStamp) {
+        return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, stamp, newStamp));
+    }
+
+    public static boolean compareAndSet(
+            AtomicMarkableReference<Object> atomic, Object expected, Object value, boolean mark, boolean newMark) {
+        return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, mark, newMark));
+    }
+
+    public static boolean refersTo(Reference<Object> reference, @Nullable Object value) {
+        return WeakHandles.refersTo(reference, value);
+    }
+
+    /** The last two arguments are the expected value and the new one. */
+    static Object exchange(VarHandle variable, @Nullable Object[] arguments, boolean sets) {
+        MethodHandle exchange = variable.toMethodHandle(VarHandle.AccessMode.COMPARE_AND_EXCHANGE);
+        Object expected = Objects.requireNonNull(arguments[arguments.length - 2]);
+        Object found = exchange(expected, instance -> {
+            arguments[arguments.length - 2] = instance;
+            try {
+                return exchange.invokeWithArguments(arguments);
+            } catch (Throwable e) {
+                throw SharedClasses.rethrow(e);
+            }
+        });
+        return sets ? Hooks.same(found, expected) : found;
+    }
+
+    /** Tries again while what it finds is another instance that stands for the expected object. */
+    private static Object exchange(Object expected, Function<Object, Object> attempt) {
+        Object instance = expected;
+        Object found = attempt.apply(instance);
+        while (found != instance && Hooks.same(found, expected)) {
+            instance = found;
+            found = attempt.apply(instance);
+        }
+        return found;
+    }
+
+    private static boolean set(Object expected, Supplier<Object> current, Predicate<Object> attempt) {
+        Object instance = expected;
+        while (!attempt.test(instance)) {
+            Object found = current.get();
+            if (found == instance || !Hooks.same(found, expected)) {
+                return false;
+            }
+            instance = found;
+        }
+        return true;
+    }
+}

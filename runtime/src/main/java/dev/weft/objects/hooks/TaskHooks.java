@@ -1,0 +1,99 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.task.Tasks;
+import dev.weft.objects.task.Workers;
+import dev.weft.thread.Frame;
+import dev.weft.thread.TaskGroup;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinTask;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Hooks} that woven code calls where it hands code to another thread, or may take some from one. */
+public final class TaskHooks {
+    private TaskHooks() {}
+
+    /** Before code is handed to another thread, which may use the body's objects after the frame has ended. */
+    public static void spawning() {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            Tasks.tie(Births.identityIn(frame));
+        }
+    }
+
+    /** At the start of a method that may start a parallel stream or the like. */
+    public static void forking() {
+        Tasks.fork();
+    }
+
+    // Each of the next six returns what to use in place of a function, which has that type.
+
+    /** For a stream. */
+    public static @Nullable Object step(Class<?> type, @Nullable Object function) {
+        Object checked = calling(type, function);
+        return Tasks.anyForks() && checked != null ? Tasks.step(type, checked) : checked;
+    }
+
+    /** For another thread. */
+    public static @Nullable Object task(@Nullable Object runner, Class<?> type, @Nullable Object task) {
+        return Tasks.give(runner, type, task, false);
+    }
+
+    /** For an executor's own queue. */
+    public static @Nullable Object queued(@Nullable Object runner, Class<?> type, @Nullable Object task) {
+        return Tasks.give(runner, type, task, true);
+    }
+
+    /** For a new logical thread. */
+    public static @Nullable Object starting(Class<?> type, @Nullable Object task) {
+        return Tasks.giveToNewThread(type, task);
+    }
+
+    /** As {@link #task}, for a collection or an array of them. */
+    public static @Nullable Object tasks(@Nullable Object runner, Class<?> type, @Nullable Object tasks) {
+        Collection<?> all = tasks instanceof Object[] array ? Arrays.asList(array) : (Collection<?>) tasks;
+        if (all != null && !type.isArray() && !all.stream().allMatch(ForkJoinTask.class::isInstance)) {
+            return all.stream().map(task -> task(runner, Callable.class, task)).toList();
+        } else if (all != null) {
+            all.forEach(task -> task(runner, ForkJoinTask.class, task));
+        }
+        return tasks;
+    }
+
+    /** For a call of it, here or by the JDK. */
+    public static @Nullable Object calling(Class<?> type, @Nullable Object function) {
+        return TaskGroup.anyOpen() && function != null ? Workers.calling(type, function) : function;
+    }
+
+    /** After a lambda, a {@code Runnable} or a {@code Callable} has been made. */
+    public static void made(Object closure) {
+        if (TaskGroup.anyOpen()) {
+            Workers.made(closure);
+        }
+    }
+
+    /** After a concurrent queue has been made. */
+    public static void madeQueue(Object queue) {
+        Workers.madeQueue(queue);
+    }
+
+    /** After a call that may have taken a job from the source. */
+    public static void took(@Nullable Object job, Object source, boolean underLock) {
+        if (TaskGroup.anyOpen() && job != null) {
+            Workers.took(job, source, underLock);
+        }
+    }
+
+    /** Whether a body has given this task to another thread, so that its method must go through {@link #perform}. */
+    public static boolean isGiven(Object task) {
+        return Tasks.awaits(task);
+    }
+
+    public static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
+        return Tasks.perform(task, method);
+    }
+}

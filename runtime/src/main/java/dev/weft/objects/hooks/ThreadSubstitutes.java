@@ -1,0 +1,75 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.thread.JavaThreads;
+import dev.weft.thread.ThreadStatus;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** As {@link Substitutes}, for the methods of {@link Thread} and {@link LockSupport} that would see only one member. */
+public final class ThreadSubstitutes {
+    private ThreadSubstitutes() {}
+
+    public static Thread.State getState(Thread thread) {
+        ThreadStatus status = overrides(thread, "getState") ? null : JavaThreads.status(thread);
+        return status == null ? thread.getState() : status.state();
+    }
+
+    public static boolean isInterrupted(Thread thread) {
+        if (thread.isInterrupted()) {
+            return true;
+        }
+        ThreadStatus status = JavaThreads.status(thread);
+        return status != null && status.interrupted() && !overrides(thread, "isInterrupted");
+    }
+
+    public static void interrupt(Thread thread) {
+        if (overrides(thread, "interrupt")) {
+            thread.interrupt();
+        } else {
+            JavaThreads.interrupt(thread);
+        }
+    }
+
+    private static boolean overrides(Thread thread, String method) {
+        try {
+            return thread.getClass().getClassLoader() != null
+                    && thread.getClass().getMethod(method).getDeclaringClass() != Thread.class;
+        } catch (NoSuchMethodException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    public static void unpark(@Nullable Thread thread) {
+        if (thread != null) {
+            JavaThreads.unpark(thread);
+        }
+    }
+
+    public static void park() {
+        JavaThreads.park(LockSupport::park);
+    }
+
+    public static void park(@Nullable Object blocker) {
+        JavaThreads.park(() -> LockSupport.park(blocker));
+    }
+
+    public static void parkNanos(long nanos) {
+        if (nanos > 0) {
+            JavaThreads.park(() -> LockSupport.parkNanos(nanos));
+        }
+    }
+
+    public static void parkNanos(@Nullable Object blocker, long nanos) {
+        if (nanos > 0) {
+            JavaThreads.park(() -> LockSupport.parkNanos(blocker, nanos));
+        }
+    }
+
+    public static void parkUntil(long deadline) {
+        JavaThreads.park(() -> LockSupport.parkUntil(deadline));
+    }
+
+    public static void parkUntil(@Nullable Object blocker, long deadline) {
+        JavaThreads.park(() -> LockSupport.parkUntil(blocker, deadline));
+    }
+}

@@ -1,0 +1,295 @@
+package dev.weft.objects.shared;
+
+import dev.weft.loop.SpinLock;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.SharedClasses;
+import dev.weft.thread.Frame;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.object.Reachable;
+import dev.weft.values.tracking.ChangeTracker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shared object a Java instance stands for. Many instances may stand for one: any number of <em>handles</em>,
+ * whose fields are blank, and on its owner the <em>body</em>, which has its state. A body that the runtime has dropped
+ * acts as a handle.
+ */
+public final class Identity {
+    /** Caching a frame in an old object costs the collector more than a short call's few look-ups do. */
+    private static final int LOOKUPS_BEFORE_CACHING = 4;
+
+    /** One for all bodies, since it is held only for a moment, and most have no locks. */
+    private static final SpinLock HOLDS = new SpinLock();
+
+    private static final AtomicReferenceFieldUpdater<Identity, PartOwner> OWNER =
+            AtomicReferenceFieldUpdater.newUpdater(Identity.class, PartOwner.class, "owner");
+
+    /** What the write barrier keeps for a body. Only the barrier looks inside. */
+    public interface PartOwner {}
+
+    public final SharedType type;
+    public final Ref ref;
+
+    /** The instance itself if it was made as a body; null in a handle. */
+    private @Nullable Object body;
+
+    /** Whether its constructor is running. The first save follows it, and other threads cannot enter till then. */
+    private volatile boolean constructing;
+
+    /** Whether the runtime has said that this body is no longer the live one. */
+    private volatile boolean dropped;
+
+    /** Whether the object was deleted while this was its body. */
+    private volatile boolean deleted;
+
+    /** Whether code in this body has started a thread or a task. */
+    private volatile boolean spawned;
+
+    /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
+    private @Nullable Frame cached;
+
+    private int lookups;
+
+    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
+    private @Nullable Thread loader;
+
+    /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
+    private byte @Nullable [] tableState;
+
+    private @Nullable ObjectTable table;
+
+    /** The objects of a table, by identity. */
+    private record Listed(ObjectTable table, Set<Object> objects) {}
+
+    /** Made when a call beside a holder first asks. */
+    private @Nullable Listed listed;
+
+    /** Null until the body's code has reached outside it. */
+    private volatile @Nullable PartOwner owner;
+
+    /** Null unless the body is large; see {@code Tracking}. The object's saver sets it, while it has the others stopped. */
+    private volatile @Nullable ChangeTracker tracker;
+
+    /** One hold of a {@link Lock}. */
+    public record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {
+        /** It runs none of the lock's own code. */
+        boolean isLike(Hold other) {
+            return lock == other.lock && thread == other.thread;
+        }
+    }
+
+    /** Those that were taken in this body's frames; null for none. Changed under {@link #HOLDS}. */
+    private volatile @Nullable List<Hold> holds;
+
+    public Identity(SharedType type, Ref ref) {
+        this.type = type;
+        this.ref = ref;
+    }
+
+    /** Null unless the value is a shared object. */
+    public static @Nullable Identity of(@Nullable Object value) {
+        return value instanceof SharedObject shared ? shared.weft$identity() : null;
+    }
+
+    public static Identity require(Object value) {
+        Identity identity = of(value);
+        if (identity == null) {
+            throw SharedClasses.notShared(value);
+        }
+        return identity;
+    }
+
+    /** The instance itself if it was made as a body; null in a handle. */
+    public @Nullable Object body() {
+        return body;
+    }
+
+    public void bind(Object instance) {
+        body = instance;
+    }
+
+    public boolean isConstructing() {
+        return constructing;
+    }
+
+    public void setConstructing(boolean running) {
+        constructing = running;
+    }
+
+    public void setLoader(@Nullable Thread thread) {
+        loader = thread;
+    }
+
+    public void markDropped() {
+        dropped = true;
+    }
+
+    boolean isDeleted() {
+        return deleted;
+    }
+
+    public void markDeleted() {
+        deleted = true;
+    }
+
+    public void markSpawned() {
+        spawned = true;
+    }
+
+    /** Null until the body's code has reached outside it. */
+    public @Nullable PartOwner owner() {
+        return owner;
+    }
+
+    public void setOwner(@Nullable PartOwner next) {
+        owner = next;
+    }
+
+    public void setOwnerIfNone(PartOwner first) {
+        OWNER.compareAndSet(this, null, first);
+    }
+
+    /** Null unless the body is large. */
+    public @Nullable ChangeTracker tracker() {
+        return tracker;
+    }
+
+    public void setTracker(@Nullable ChangeTracker next) {
+        tracker = next;
+    }
+
+    /** The body has been written as that state, or read from it, with these objects. */
+    public void putTable(byte[] state, @Nullable ObjectTable objects) {
+        tableState = state;
+        table = objects;
+        listed = null;
+    }
+
+    /** Null unless the last table was for this state. */
+    public @Nullable ObjectTable maybeTable(byte[] state) {
+        return Arrays.equals(tableState, state) ? table : null;
+    }
+
+    /** Whether the object was in the body when it was last written as that state, or read from it. */
+    public boolean wasPart(byte[] state, Object object) {
+        Listed listed = this.listed;
+        if (listed == null || listed.table() != this.table) {
+            ObjectTable table = maybeTable(state);
+            if (table == null) {
+                return false;
+            }
+            // With what lies inside the JDK's collections, which is what an iterator changes.
+            Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+            Reachable.walk(
+                    table.objects().stream().skip(1).toArray(),
+                    value -> !Immutables.isAtom(value) && objects.add(value));
+            listed = new Listed(table, objects);
+            this.listed = listed;
+        }
+        return listed.objects().contains(object);
+    }
+
+    /** The calling thread's innermost frame, if that is in this very body. */
+    public @Nullable Frame frame() {
+        Frame frame = cached;
+        return frame != null && frame.running == Thread.currentThread() ? frame : findFrame();
+    }
+
+    private @Nullable Frame findFrame() {
+        if (loader != null && loader == Thread.currentThread()) {
+            return FieldMarks.PLAIN;
+        }
+        Frame frame = body == null ? null : CurrentThreads.frame();
+        if (frame == null || !frame.ref().equals(ref) || frame.body() != body) {
+            return null;
+        }
+        if (++lookups > LOOKUPS_BEFORE_CACHING) {
+            cached = frame;
+        }
+        return frame;
+    }
+
+    /** A frame in this body has ended. */
+    public void left() {
+        lookups = 0;
+        cached = null;
+    }
+
+    public boolean mayBeLive() {
+        return body != null && !dropped;
+    }
+
+    /** Whether a task may refer to the body's objects, or it has something that a load would not bring back. */
+    public boolean mustStay() {
+        return spawned || type.hasUnsavedState(Objects.requireNonNull(body));
+    }
+
+    public void locked(Hold hold) {
+        try (var _ = HOLDS.lock()) {
+            List<Hold> all = Objects.requireNonNullElseGet(holds, ArrayList::new);
+            all.add(hold);
+            holds = all;
+        }
+    }
+
+    /** A lock that has no owner may be unlocked by any thread, and a read view may be a new object each time. */
+    public void unlocked(Hold hold) {
+        try (var _ = HOLDS.lock()) {
+            remove(hold);
+        }
+    }
+
+    private void remove(Hold hold) {
+        List<Hold> all = holds;
+        if (all != null) {
+            int index = all.size() - 1;
+            while (index >= 0 && !all.get(index).isLike(hold)) {
+                index--;
+            }
+            all.remove(index < 0 ? all.size() - 1 : index);
+            holds = all.isEmpty() ? null : all;
+        }
+    }
+
+    public boolean isLockedBy(Thread thread) {
+        try (var _ = HOLDS.lock()) {
+            List<Hold> all = holds;
+            return all != null && all.stream().anyMatch(hold -> hold.thread == thread);
+        }
+    }
+
+    public boolean holdsLocks() {
+        return holds != null;
+    }
+
+    /** Forgets the thread's holds, and returns them. */
+    public List<Hold> takeHolds(ThreadId holder) {
+        try (var _ = HOLDS.lock()) {
+            List<Hold> all = Objects.requireNonNullElse(holds, List.of());
+            List<Hold> own =
+                    all.stream().filter(hold -> holder.equals(hold.holder)).toList();
+            own.forEach(this::remove);
+            return own;
+        }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Identity identity && ref.equals(identity.ref);
+    }
+
+    @Override
+    public int hashCode() {
+        return ref.hashCode() & Integer.MAX_VALUE;
+    }
+}

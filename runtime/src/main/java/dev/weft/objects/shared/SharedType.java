@@ -1,0 +1,252 @@
+package dev.weft.objects.shared;
+
+import dev.weft.RefusedError;
+import dev.weft.inspect.MethodName;
+import dev.weft.model.Ref;
+import dev.weft.spi.Callbacks;
+import dev.weft.spi.SharedClasses;
+import dev.weft.values.naming.FormerNames;
+import dev.weft.values.reflect.Fields;
+import dev.weft.wire.In;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One shared class: makes its instances, and knows its operations. */
+public final class SharedType {
+    private static final List<Class<?>> TOOLS = List.of(
+            Lock.class, ReadWriteLock.class, Condition.class, Executor.class, Thread.class, AutoCloseable.class);
+
+    private static final ClassValue<SharedType> TYPES = new ClassValue<>() {
+        @Override
+        protected SharedType computeValue(Class<?> type) {
+            return new SharedType(type);
+        }
+    };
+
+    public final Class<?> type;
+
+    /** The name in its objects' refs, which a rename does not change. */
+    public final String storedName;
+
+    public final byte[] prefix;
+
+    /** What the firing of its timers is measured as. */
+    public final MethodName timerMethod;
+
+    /** False if its fields hold only numbers, JDK values and arrays of them. */
+    public final boolean mayReachItself;
+
+    /** False if its saved fields hold only numbers and JDK values. */
+    public final boolean hasParts;
+
+    public final Callbacks callbacks;
+
+    private final MethodHandle constructor;
+    private final MethodHandle blank;
+    private final Map<String, Operation> byKey = new HashMap<>();
+    private final Long2ObjectOpenHashMap<Operation> byId = new Long2ObjectOpenHashMap<>();
+    private final List<Field> transients = new ArrayList<>();
+    private final List<Field> stampedLocks = new ArrayList<>();
+
+    /** An instance whose fields stay blank, to compare with. */
+    private final Object unused;
+
+    private SharedType(Class<?> type) {
+        this.type = type;
+        this.storedName = FormerNames.first(type);
+        this.timerMethod = new MethodName(type.getName(), "(timer)");
+        this.prefix = Ref.prefix(storedName);
+        Constructor<?> plain = SharedClasses.constructor(type);
+        this.callbacks = Callbacks.of(type);
+        RefusedClasses.initialise(type);
+        try {
+            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+            constructor = lookup.unreflectConstructor(plain).asType(MethodType.methodType(Object.class));
+            blank = lookup.findConstructor(type, MethodType.methodType(void.class, Identity.class))
+                    .asType(MethodType.methodType(Object.class, Identity.class));
+        } catch (ReflectiveOperationException e) {
+            throw new RefusedError(
+                    type.getName() + " was loaded without Weft's changes, so its calls would stay in this"
+                            + " process. Put it in the application jar, or start the JVM with Weft's -javaagent.");
+        }
+        Set<Class<?>> line = new LinkedHashSet<>();
+        for (Class<?> next = type; SharedObject.class.isAssignableFrom(next); next = next.getSuperclass()) {
+            line.add(next);
+        }
+        for (Class<?> owner : List.copyOf(line)) {
+            addInterfaces(owner, line);
+        }
+        line.forEach(this::addMembers);
+        mayReachItself =
+                byKey.values().stream().anyMatch(operation -> !operation.isMethod() && !isFlat(operation.fieldType()));
+        hasParts = byKey.values().stream().anyMatch(Operation::mayHoldParts);
+        unused = handle(Ref.of(prefix, ""));
+    }
+
+    public static SharedType of(Class<?> type) {
+        return TYPES.get(type);
+    }
+
+    /** Tells whether a request is for a method of that name, on an object of exactly this shared class. */
+    public static BiPredicate<Ref, byte[]> callsOf(Class<?> type, String method) {
+        SharedType shared = of(type);
+        Set<Long> ids = shared.byKey.values().stream()
+                .filter(operation -> operation.isMethod() && operation.name.endsWith("." + method))
+                .map(operation -> operation.id)
+                .collect(Collectors.toSet());
+        if (ids.isEmpty()) {
+            throw new IllegalArgumentException(type.getName() + " has no instance method called " + method);
+        }
+        return (ref, request) -> ref.startsWith(shared.prefix) && ids.contains(new In(request).i64());
+    }
+
+    /** A saved field's bit in a frame's masks: superclasses' fields come first, and each class's go by name. */
+    public static int bit(Field field) {
+        int before = 0;
+        for (Class<?> owner = field.getDeclaringClass(); owner != null; owner = owner.getSuperclass()) {
+            for (Field other : owner.getDeclaredFields()) {
+                if ((other.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
+                        && (owner != field.getDeclaringClass()
+                                || other.getName().compareTo(field.getName()) < 0)) {
+                    before++;
+                }
+            }
+        }
+        return Math.min(before, Long.SIZE - 1);
+    }
+
+    private static boolean isFlat(Class<?> type) {
+        return type.isArray()
+                ? isFlat(type.componentType())
+                : type.isPrimitive() || Immutables.isJdkValue(type.getName());
+    }
+
+    private static void addInterfaces(Class<?> type, Set<Class<?>> line) {
+        for (Class<?> parent : type.getInterfaces()) {
+            if (!parent.getName().startsWith("java.") && line.add(parent)) {
+                addInterfaces(parent, line);
+            }
+        }
+    }
+
+    private void addMembers(Class<?> owner) {
+        String internal = owner.getName().replace('.', '/');
+        for (Method method : owner.getDeclaredMethods()) {
+            if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0 && !method.isBridge()) {
+                String signature = method.getName()
+                        + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                                .descriptorString();
+                add(Operation.methodKey(internal, signature), method, false, signature);
+            }
+        }
+        for (Field field : owner.getDeclaredFields()) {
+            if (!Modifier.isStatic(field.getModifiers()) && field.getType() != Identity.class) {
+                String signature = field.getName() + ":" + field.getType().descriptorString();
+                add(Operation.getterKey(internal, field.getName()), field, false, signature);
+                add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
+                if (Modifier.isTransient(field.getModifiers())) {
+                    field.setAccessible(true);
+                    transients.add(field);
+                } else if (field.getType() == StampedLock.class) {
+                    field.setAccessible(true);
+                    stampedLocks.add(field);
+                }
+            }
+        }
+    }
+
+    /** Only an overridden or hidden member has its class in its ID, so members may move between superclasses. */
+    private void add(String key, java.lang.reflect.Member member, boolean writes, String signature) {
+        Operation operation = new Operation(type, member, writes, signature);
+        if (byId.containsKey(operation.id)) {
+            operation = new Operation(
+                    type, member, writes, member.getDeclaringClass().getName() + "." + signature);
+        }
+        byId.put(operation.id, operation);
+        byKey.put(key.intern(), operation);
+    }
+
+    public Operation operation(String key) {
+        return Objects.requireNonNull(byKey.get(key), key);
+    }
+
+    /** Null if this version of the class has none such. */
+    public @Nullable Operation operation(long id) {
+        return byId.get(id);
+    }
+
+    public boolean hasTransients() {
+        return !transients.isEmpty();
+    }
+
+    Object construct() throws Throwable {
+        return constructor.invoke();
+    }
+
+    /** An instance on which no constructor has run. */
+    public Object blank(Identity identity) {
+        try {
+            return blank.invoke(identity);
+        } catch (Throwable thrown) {
+            throw SharedClasses.rethrow(thrown);
+        }
+    }
+
+    public Object handle(Ref ref) {
+        return blank(new Identity(this, ref));
+    }
+
+    /** Whether a transient field holds something that may have been worked out from the state, or lead into it. */
+    public boolean hasCaches(Object body) {
+        return transients.stream().anyMatch(field -> {
+            Object value = Fields.read(field, body);
+            return value != null
+                    && !(field.getType().isPrimitive() && value.equals(Fields.read(field, unused)))
+                    && value.getClass() != Object.class
+                    && !Loggers.isLogger(value.getClass())
+                    && TOOLS.stream().noneMatch(tool -> tool.isInstance(value));
+        });
+    }
+
+    /** Whether a stamp is out, or any transient field is other than null, zero or false. */
+    boolean hasUnsavedState(Object body) {
+        try {
+            for (Field field : stampedLocks) {
+                if (field.get(body) instanceof StampedLock lock && (lock.isWriteLocked() || lock.isReadLocked())) {
+                    return true;
+                }
+            }
+            for (Field field : transients) {
+                if (field.getType().isPrimitive()
+                        ? !field.get(body).equals(field.get(unused))
+                        : field.get(body) != null) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

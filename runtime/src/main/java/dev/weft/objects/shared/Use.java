@@ -1,0 +1,40 @@
+package dev.weft.objects.shared;
+
+import java.util.Set;
+
+/** What code does with a value that it has read from a field, which decides whether a copy will do. */
+public enum Use {
+    /** Only numbers and booleans come out of it. */
+    PEEK,
+    /** It is not changed, but what it contains may be. */
+    READ,
+    /** It may be changed, locked or kept. */
+    ANY;
+
+    private static final Set<String> READERS = Set.of("""
+            size isEmpty contains containsAll containsKey containsValue indexOf lastIndexOf get getOrDefault getFirst
+            getLast peek peekFirst peekLast element first last firstKey lastKey floor floorKey ceiling ceilingKey higher
+            higherKey lower lowerKey length charAt toString hashCode equals intValue longValue doubleValue sum stream
+            forEach toArray hasNext hasPrevious nextIndex previousIndex getKey getValue getCount availablePermits
+            cardinality comparator spliterator parallelStream forEachRemaining isPresent getClass clone""".split("\\s+"));
+
+    private static final Set<String> VIEWS = Set.of("""
+            iterator listIterator descendingIterator next previous keySet values entrySet subList reversed headMap tailMap
+            subMap headSet tailSet subSet descendingMap descendingSet firstEntry lastEntry floorEntry ceilingEntry
+            higherEntry lowerEntry""".split("\\s+"));
+
+    /** Whether a JDK method of this name leaves its receiver as it is. */
+    public static boolean onlyReads(String method) {
+        return READERS.contains(method);
+    }
+
+    /** Whether a JDK method of this name may give something through which its receiver can be changed. */
+    public static boolean givesView(String method) {
+        return VIEWS.contains(method);
+    }
+
+    /** The wider of the two. */
+    public Use or(Use other) {
+        return compareTo(other) >= 0 ? this : other;
+    }
+}

@@ -1,0 +1,175 @@
+package dev.weft.objects.task;
+
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
+import dev.weft.thread.Frame;
+import dev.weft.thread.TaskGroup;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a task on one thread. A thread's runs nest, and the lowest stands for the thread's own code. They are used
+ * again, since each element of a parallel stream is one.
+ *
+ * <p>A run begins in no frame, so one that only computes holds no object in place. When it is about to change a part of the
+ * giver's state, {@link Parts} has it enter a frame there, in which it stays until it ends. From then on it is stopped for
+ * snapshots, and saved or undone, as a call is.
+ *
+ * <p>Invariant: a run never writes in a frame that belongs to another hold than it does.
+ */
+final class TaskRun {
+    private static final ThreadLocal<TaskRun> LOWEST = ThreadLocal.withInitial(() -> new TaskRun(null));
+
+    static {
+        Parts.admitTasksBy(TaskRun::enterIfFor);
+    }
+
+    private final TaskGroup.Member member;
+    private final TaskRun lowest;
+    private final TaskRun outer;
+    private @Nullable TaskRun inner;
+
+    /** In the lowest run: the one that is under way. */
+    private TaskRun top = this;
+
+    TaskScope scope = TaskScope.FOR_NOBODY;
+
+    @Nullable
+    Object task;
+
+    /** Whether its code may have started a parallel stream. */
+    boolean forked;
+
+    /** Null until it is asked for. */
+    private @Nullable OwnCode ownCode;
+
+    private List<TaskGroup> outerGroups = List.of();
+
+    /** The frame that it has entered, and that frame's body. */
+    private @Nullable Frame frame;
+
+    private @Nullable Identity body;
+
+    private TaskRun(@Nullable TaskRun outer) {
+        this.member = outer == null ? TaskGroup.member() : outer.member;
+        this.lowest = outer == null ? this : outer.lowest;
+        this.outer = outer == null ? this : outer;
+    }
+
+    static TaskRun current() {
+        return LOWEST.get().top;
+    }
+
+    /** Whether the thread belongs to a hold, and may be a worker. The lowest run does so only in a task's call. */
+    boolean mayServe() {
+        return (scope.mayServe || this == lowest) && member.isInOpenHold();
+    }
+
+    boolean isInAnyGroup() {
+        return !member.groups().isEmpty();
+    }
+
+    /** See {@link TaskScope#holder}. */
+    long holder() {
+        return scope.holder != 0 && member.isInOpenHold()
+                ? scope.holder
+                : Thread.currentThread().threadId();
+    }
+
+    OwnCode ownCode() {
+        if (ownCode == null) {
+            ownCode = new OwnCode(task);
+        }
+        return ownCode;
+    }
+
+    /** Begins a run within this one. The caller must {@link #end} what it returns. */
+    TaskRun begin(TaskScope next, Object work) {
+        next.claimParts();
+        if (inner == null) {
+            inner = new TaskRun(this);
+        }
+        TaskRun run = inner;
+        run.scope = next;
+        run.task = work;
+        run.outerGroups = member.groups();
+        member.join(next.groups);
+        lowest.top = run;
+        Frame around = CurrentThreads.frame();
+        if (around != null || next.unclaimed != 0) {
+            run.enterAtOnce(around);
+        }
+        return run;
+    }
+
+    private void enterAtOnce(@Nullable Frame around) {
+        try {
+            if (scope.unclaimed != 0 && scope.giver != null && scope.giver.frame() == null) {
+                enter(scope.giver);
+            } else if (around != null && !member.mayUse(around)) {
+                enter(Births.identityIn(around));
+            }
+        } catch (RuntimeException | Error e) {
+            end();
+            throw e;
+        }
+    }
+
+    /** It may throw the very error that is under way, so it is no resource. */
+    void end() {
+        try {
+            if (frame != null && body != null) {
+                BodyFrames.leave(CurrentThreads.require(), body, frame);
+            }
+        } finally {
+            lowest.top = outer;
+            member.join(outerGroups);
+            scope = TaskScope.FOR_NOBODY;
+            task = null;
+            forked = false;
+            ownCode = null;
+            frame = null;
+            body = null;
+        }
+    }
+
+    private boolean enter(Identity target) {
+        Frame entered = BodyFrames.enter(CurrentThreads.require(), target);
+        if (entered == null) {
+            return false;
+        }
+        frame = entered;
+        body = target;
+        entered.borrow(target == scope.giver ? scope.unclaimed : 0);
+        if (forked) {
+            entered.fork();
+        }
+        return true;
+    }
+
+    /** Puts the calling thread into a frame of the body, if it runs a task of that body and is in no call. */
+    private static boolean enterIfFor(Identity body) {
+        TaskRun run = current();
+        return run.frame == null
+                && run.scope.giver == body
+                && CurrentThreads.frame() == null
+                && CurrentThreads.require().isOutside()
+                && run.enter(body);
+    }
+
+    /** The calling code may start a parallel stream. */
+    static void fork() {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            frame.fork();
+        }
+        current().forked = true;
+    }
+
+    /** From now on it is an ordinary thread, whose writes no undoing takes back. */
+    void leaveHolds() {
+        member.leaveHolds(CurrentThreads.frame());
+    }
+}

@@ -1,0 +1,188 @@
+package dev.weft.objects.task;
+
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.SpinLock;
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Immutables;
+import dev.weft.objects.shared.SharedObject;
+import dev.weft.thread.Frame;
+import dev.weft.thread.Threads;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Proxy;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TimerTask;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes code that is handed to another thread run in a {@link TaskScope}. It is wrapped for that, unless whoever takes it may
+ * look into it. Such a task keeps its identity, and its method checks in.
+ */
+public final class Tasks {
+    private static final WeakIdentityMap<Given> GIVEN = new WeakIdentityMap<>();
+    private static final SpinLock LOCK = new SpinLock();
+    private static final Set<Class<?>> GIVEN_CLASSES = ConcurrentHashMap.newKeySet();
+
+    /** Spares a process without tasks the look-ups. Whoever runs a task has seen it set. */
+    private static boolean any;
+
+    /** Whether code has ever come to a method that may start a parallel stream. */
+    private static boolean anyForks;
+
+    /** The hand-overs of one object, whose runs cannot be told apart. */
+    private record Given(TaskScope scope, int pending) {
+        Given and(TaskScope next) {
+            return new Given(
+                    pending == 0 || next.groups.equals(scope.groups) ? next : next.outsideHolds(), pending + 1);
+        }
+
+        /** A run that no hand-over accounts for belongs to no hold. */
+        Given lessOne() {
+            return pending > 1 ? new Given(scope, pending - 1) : new Given(scope.outsideHolds(), 0);
+        }
+    }
+
+    private Tasks() {}
+
+    public static boolean anyForks() {
+        return anyForks;
+    }
+
+    /**
+     * Returns what to hand over in place of the task, as a parameter of that type.
+     *
+     * @param runner whoever takes it, or null for a static method or a constructor
+     * @param queues whether the runner puts the very object into a queue, which may order it or give it back
+     */
+    public static @Nullable Object give(@Nullable Object runner, Class<?> type, @Nullable Object task, boolean queues) {
+        Threads threads = CurrentThreads.maybe();
+        if (threads == null || task == null || task instanceof TaskWrapper) {
+            return task;
+        }
+        boolean isLambda = task.getClass().isHidden() || Proxy.isProxyClass(task.getClass());
+        if (!isLambda && task.getClass().getClassLoader() == null) {
+            return task; // what it holds was handed over when it was made
+        }
+        any = true;
+        Frame frame = threads.frame();
+        List<Object> held = frame == null ? List.of() : task instanceof SharedObject ? List.of(task) : held(task);
+        boolean holdsParts = !held.stream().allMatch(Immutables::isAtom);
+        if (frame != null
+                && (holdsParts || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
+            tie(Births.identityIn(frame));
+        }
+        // One that works for nobody says so too, since the JDK may run it in the middle of a holder's task.
+        TaskScope scope = TaskScope.ofTask(threads, holdsParts);
+        if (scope.mayServe && Workers.forwards(task)) {
+            scope = scope.outsideHolds();
+        }
+        boolean mayWrap =
+                type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
+        if (isLambda || task instanceof SharedObject) {
+            return mayWrap ? TaskWrapper.of(type, task, scope) : task;
+        }
+        if (mayWrap && !queues && !(task instanceof ForkJoinTask)) {
+            return TaskWrapper.of(type, task, scope);
+        }
+        try (var _ = LOCK.lock()) {
+            Given given = GIVEN.get(task);
+            GIVEN.put(task, given == null ? new Given(scope, 1) : given.and(scope));
+        }
+        GIVEN_CLASSES.add(task.getClass());
+        return task;
+    }
+
+    /** As {@link #give}, for a task that gets a new thread. No holder's task can run it, so it need not disown one. */
+    public static @Nullable Object giveToNewThread(Class<?> type, @Nullable Object task) {
+        Threads threads = CurrentThreads.maybe();
+        return threads == null || (threads.frame() == null && TaskScope.ofTask(threads, false) == TaskScope.FOR_NOBODY)
+                ? task
+                : give(null, type, task, false);
+    }
+
+    /** The body gives code to another thread. */
+    public static void tie(Identity giver) {
+        giver.markSpawned();
+        TaskSignals.enable();
+        Parts.watch(giver);
+    }
+
+    /** Returns what to give a stream in place of the function, which has that interface. */
+    public static Object step(Class<?> type, Object function) {
+        Threads threads = CurrentThreads.maybe();
+        TaskScope scope = threads == null ? null : TaskScope.ofStep(threads);
+        return scope == null ? function : TaskWrapper.of(type, function, scope);
+    }
+
+    private static List<Object> held(Object task) {
+        return Fields.of(task.getClass()).stream()
+                .filter(field -> field.getDeclaringClass().getClassLoader() != null)
+                .<Object>map(field -> Fields.read(field, task))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Whether the task's method must run through {@link #perform}. */
+    public static boolean awaits(Object task) {
+        return any
+                && GIVEN_CLASSES.contains(task.getClass())
+                && TaskRun.current().task != task
+                && GIVEN.get(task) != null;
+    }
+
+    public static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
+        TaskScope scope;
+        try (var _ = LOCK.lock()) {
+            Given given = Objects.requireNonNull(GIVEN.get(task));
+            scope = given.scope;
+            GIVEN.put(task, task instanceof TimerTask ? given : given.lessOne()); // a timer may repeat its task
+        }
+        try {
+            TaskRun run = TaskRun.current().begin(scope, task);
+            try {
+                return method.invoke(task);
+            } finally {
+                run.end();
+            }
+        } catch (RefusedError | ThreadFailedError e) {
+            // A timer reports no outcome, and an error would end it for everyone. So only this task stops.
+            if (task instanceof TimerTask timed
+                    && scope.isUndone()
+                    && Thread.currentThread().getClass().getName().equals("java.util.TimerThread")) {
+                timed.cancel();
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    /** What a JDK executor has in its queue for the task, or else the task. */
+    public static Runnable queued(Runnable task, Collection<Runnable> queue) {
+        return !any
+                ? task
+                : queue.stream()
+                        .filter(entry -> unwrap(entry) == task)
+                        .findFirst()
+                        .orElse(task);
+    }
+
+    public static Runnable unwrap(Runnable entry) {
+        return (Runnable) TaskWrapper.unwrap(entry);
+    }
+
+    /** The calling code may start a parallel stream or the like. */
+    public static void fork() {
+        anyForks = true;
+        TaskRun.fork();
+    }
+}

@@ -1,0 +1,110 @@
+package dev.weft.objects.task;
+
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
+import dev.weft.thread.Frame;
+import dev.weft.thread.TaskGroup;
+import dev.weft.thread.Threads;
+import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.util.Arrays;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps other threads' work out of a hold when one of the hold's tasks is a worker that does it for them. The argument is in
+ * {@code docs/internals/unlocked-writes.md}.
+ *
+ * <p>Invariant: a task calls no closure as part of a hold unless it is the task's {@link OwnCode}, and takes nothing from a
+ * queue as part of a hold unless only that hold has filled the queue.
+ */
+public final class Workers {
+    /** The concurrent queues that a holder has made, and that no other thread has changed, with {@link TaskScope#holder}. */
+    private static final WeakIdentityMap<Long> OWN_QUEUES = new WeakIdentityMap<>();
+
+    /** Set before the first such queue can reach another thread. */
+    private static boolean anyOwnQueue;
+
+    private Workers() {}
+
+    /** Returns what to call in place of the function, which has that interface. */
+    public static Object calling(Class<?> type, Object function) {
+        if (!OwnCode.isClosure(function)) {
+            return function;
+        }
+        TaskRun run = TaskRun.current();
+        return run.mayServe() && !run.ownCode().has(function)
+                ? TaskWrapper.of(type, function, run.scope.outsideHolds())
+                : function;
+    }
+
+    /** Whether the calling thread is a worker that hands another thread's closure on. */
+    static boolean forwards(Object task) {
+        TaskRun run = TaskRun.current();
+        return run.mayServe()
+                && !((!OwnCode.isClosure(task) || run.ownCode().has(task))
+                        && run.ownCode().hasAllIn(task));
+    }
+
+    public static void made(Object closure) {
+        TaskRun run = TaskRun.current();
+        if (run.mayServe()) {
+            run.ownCode().add(closure);
+        }
+    }
+
+    /** A call's arguments are copies, which the caller has chosen. */
+    public static @Nullable Object[] received(@Nullable Object[] arguments) {
+        if (TaskGroup.anyOpen()) {
+            Arrays.stream(arguments).filter(OwnCode::isClosure).forEach(Workers::made);
+        }
+        return arguments;
+    }
+
+    public static void locking() {
+        if (TaskGroup.anyOpen() && TaskRun.current().mayServe()) {
+            TaskRun.current().ownCode().locking();
+        }
+    }
+
+    public static void madeQueue(Object queue) {
+        Threads threads = CurrentThreads.maybe();
+        if (threads != null && (threads.holdsAny() || TaskRun.current().mayServe())) {
+            anyOwnQueue = true;
+            OWN_QUEUES.put(queue, TaskRun.current().holder());
+        }
+    }
+
+    /** Comes before a call that changes the target. */
+    public static void changing(@Nullable Object target) {
+        if (anyOwnQueue && target instanceof Queue && JdkTypes.isConcurrent(target.getClass())) {
+            Long holder = OWN_QUEUES.get(target);
+            if (holder != null && holder != TaskRun.current().holder()) {
+                OWN_QUEUES.remove(target);
+            }
+        }
+    }
+
+    /** A job in a part is no loss, since an undoing puts it back. */
+    public static void took(Object job, Object source, boolean underLock) {
+        TaskRun run = TaskRun.current();
+        if (!run.mayServe() || !(underLock || JdkTypes.isConcurrent(source.getClass()))) {
+            return;
+        }
+        Long holder = OWN_QUEUES.get(source);
+        if (holder != null && holder == run.holder()) {
+            run.ownCode().add(job);
+        } else if (!isPart(source)) {
+            run.leaveHolds();
+        }
+    }
+
+    /** A body's parts have no claims until its code has reached something outside it. */
+    private static boolean isPart(Object source) {
+        Frame frame = CurrentThreads.frame();
+        Identity body = frame == null ? null : Births.identityIn(frame);
+        return Parts.isClaimed(source) || (body != null && body.type.hasParts && body.owner() == null);
+    }
+}

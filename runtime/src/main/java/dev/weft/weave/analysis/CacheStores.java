@@ -1,0 +1,77 @@
+package dev.weft.weave.analysis;
+
+import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
+import dev.weft.weave.hierarchy.Hierarchy;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Locale;
+
+/**
+ * Tells the stores with which a getter keeps its own result, such as a view or a hash code. The write barrier leaves them
+ * alone: losing one costs only the work of making the result again. The shape of the getter alone cannot tell a cache
+ * from {@code if (id == 0) id = next()}, so the class must also have said in some way that the field is one.
+ */
+public final class CacheStores {
+    /** Error Prone's mark for a field that threads may race to fill with equal values. Guava's classes have it. */
+    private static final String LAZY_INIT = "Lcom/google/errorprone/annotations/concurrent/LazyInit;";
+
+    private CacheStores() {}
+
+    /** Whether a store into the field by this method of the class only fills a cache. */
+    public static boolean fillsCache(Hierarchy hierarchy, ClassModel owner, MethodModel method, FieldInfo field) {
+        MethodTypeDesc type = method.methodTypeSymbol();
+        if (type.parameterCount() != 0 || !mayReturn(hierarchy, type.returnType(), field.type())) {
+            return false;
+        }
+        boolean isHashCode = method.methodName().equalsString("hashCode");
+        if (field.is(ClassFile.ACC_TRANSIENT)) {
+            return isHashCode || !field.type().isPrimitive();
+        }
+        return (isHashCode && isHashOfValue(owner, field)) || isMarked(owner, field);
+    }
+
+    /** Whether the method is a getter that may keep a view in a field of that type. Only the value can tell. */
+    public static boolean mayKeepView(Hierarchy hierarchy, MethodModel method, ClassDesc field) {
+        MethodTypeDesc type = method.methodTypeSymbol();
+        return type.parameterCount() == 0
+                && field.isClassOrInterface()
+                && mayReturn(hierarchy, type.returnType(), field)
+                && (hierarchy.isSubtype(Names.of(field), "java/util/Collection")
+                        || hierarchy.isSubtype(Names.of(field), "java/util/Map"));
+    }
+
+    private static boolean mayReturn(Hierarchy hierarchy, ClassDesc result, ClassDesc field) {
+        return result.equals(field)
+                || (result.isClassOrInterface()
+                        && field.isClassOrInterface()
+                        && !result.equals(ConstantDescs.CD_Object)
+                        && hierarchy.isSubtype(Names.of(field), Names.of(result)));
+    }
+
+    /** Equal objects must have equal hash codes, so a class with its own {@code equals} can always work one out again. */
+    private static boolean isHashOfValue(ClassModel owner, FieldInfo field) {
+        return field.name().toLowerCase(Locale.ROOT).contains("hash")
+                && owner.methods().stream()
+                        .anyMatch(method -> method.methodName().equalsString("equals")
+                                && method.methodType().equalsString("(Ljava/lang/Object;)Z"));
+    }
+
+    private static boolean isMarked(ClassModel owner, FieldInfo field) {
+        return owner.thisClass().name().equalsString(field.owner())
+                && owner.fields().stream()
+                        .anyMatch(own -> own.fieldName().equalsString(field.name()) && isLazyInit(own));
+    }
+
+    private static boolean isLazyInit(FieldModel field) {
+        return field.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream())
+                .anyMatch(annotation -> annotation.className().equalsString(LAZY_INIT));
+    }
+}

@@ -1,0 +1,210 @@
+package dev.weft.weave.analysis;
+
+import dev.weft.objects.shared.Use;
+import dev.weft.weave.code.Names;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Which of its operands a method of the JDK may change, among the objects that state can hold. The JDK is not woven, so
+ * its callers answer for it. A method that is not known to only read counts as a change.
+ */
+public final class JdkEffects {
+    /** The types through which a changeable object of the JDK can be called. */
+    private static final Pattern CHANGEABLE = Pattern.compile("""
+            java/util/(concurrent/)?[\\w$]*(Collection|List|Set|Map|Queue|Deque|Iterator|Entry|KeySetView)|\
+            java/util/(Vector|Stack|Hashtable|Dictionary|Properties|Date|Formatter|StringJoiner|\\w*Statistics|\\w*Random)|\
+            java/util/concurrent/(Semaphore|CountDownLatch|atomic/(Atomic(?!\\w*Updater)|Long|Double)\\w*)|\
+            java/util/random/.*|java/lang/(StringBuilder|StringBuffer|Appendable|Throwable|\\w*Exception|\\w*Error)|\
+            java/sql/(Date|Time|Timestamp)|java/nio/\\w*Buffer|java/lang/foreign/MemorySegment""");
+
+    private static final Pattern READER = Pattern.compile("""
+            (get(?!And)|is|has|to|as[A-Z]|contains|peek|first|last|reduce|search|forEach|code|(next|previous)(Set|Clear)Bit|\
+            sequenced|substring|subSequence|offsetBy|compareTo|chars|print).*|.*(Value|Capacity)|elementAt|\
+            <init>|capacity|mappingCount|navigableKeySet|descendingKeySet|keys|elements|copyInto|empty|intersects|\
+            (stringP|p)ropertyNames|after|before|await|position|limit|remaining|order|slice|duplicate|array|\
+            arrayOffset|byteSize|mismatch|wait|notify|notifyAll""");
+
+    /** They end in Value, but write. */
+    private static final Set<String> WRITERS = Names.words("setValue setEmptyValue");
+
+    private static final Set<String> READS_THAT_MAY_CHANGE = Names.words("get getOrDefault next previous");
+
+    private static final Pattern ARRAY_READER = Pattern.compile("""
+            (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|\
+            toString|deepToString|equals|isEqual|hashCode|stream|spliterator|binarySearch|mismatch|wrap|<init>|\
+            nameUUIDFromBytes""");
+
+    /** They read their first argument, and fill any array or buffer after it. */
+    private static final Set<String> TRANSFORMING = Names.words("encode decode update doFinal digest");
+
+    private static final Pattern BUFFER = Pattern.compile("Ljava/nio/\\w*Buffer;");
+    private static final Pattern BUFFER_READER =
+            Pattern.compile("(write|send|put|set|of).*|updateAAD|compareTo|mismatch|<init>");
+
+    /** Images, models and sounds keep the arrays that they are made of, behind any number of other objects. */
+    private static final Pattern KEEPING =
+            Pattern.compile("java/awt/image/.*|java/awt/Graphics\\w*|javax/(imageio|swing|sound)/.*");
+
+    private static final Set<String> REORDERING = Names.words("""
+            sort parallelSort shuffle reverse swap fill copy rotate replaceAll addAll setAll parallelSetAll parallelPrefix""");
+
+    private static final Pattern CONSUMED = Pattern.compile(
+            "Ljava/(util/(Random|random/RandomGenerator)|lang/(StringBuilder|StringBuffer|Appendable));");
+
+    private static final Pattern ACCESSOR = Pattern.compile("""
+            java/lang/reflect/(Field|Array)|java/lang/invoke/VarHandle|(sun|jdk/internal)/misc/Unsafe|\
+            java/util/concurrent/atomic/\\w*Updater""");
+
+    private static final Set<String> BY_KEY =
+            Names.words("add put putIfAbsent remove replace merge compute computeIfAbsent computeIfPresent");
+
+    private static final ClassDesc SEGMENT = ClassDesc.of("java.lang.foreign.MemorySegment");
+
+    private static final ClassDesc PACKET = ClassDesc.of("java.net.DatagramPacket");
+
+    private JdkEffects() {}
+
+    /** Whether it is one of the JDK's types whose methods may change their receiver. */
+    public static boolean isChangeable(String type) {
+        return CHANGEABLE.matcher(type).matches();
+    }
+
+    /** For an instance method of a type that {@link #isChangeable}. */
+    public static boolean changesReceiver(String method) {
+        return WRITERS.contains(method)
+                || !(Use.onlyReads(method)
+                        || Use.givesView(method)
+                        || READER.matcher(method).matches());
+    }
+
+    /** An iterator moves on, and a map may keep its entries in order of use. */
+    public static boolean changesSomeReceivers(String owner, String method) {
+        return READS_THAT_MAY_CHANGE.contains(method) && (owner.endsWith("Map") || owner.endsWith("Iterator"));
+    }
+
+    public static boolean changesArgument(String owner, String method, MethodTypeDesc type, int index) {
+        ClassDesc parameter = type.parameterType(index);
+        if (parameter.isPrimitive() || parameter.equals(ConstantDescs.CD_String)) {
+            return false;
+        }
+        if (owner.equals("java/util/Arrays") || owner.equals("java/util/Collections")) {
+            return index == 0 ? REORDERING.contains(method) : method.equals("shuffle");
+        }
+        if (ACCESSOR.matcher(owner).matches()) {
+            return method.equals("copyMemory")
+                    ? index == 2
+                    : index == 0 && method.matches("(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
+        }
+        if (owner.equals("java/lang/foreign/MemorySegment")) {
+            return method.equals("copy")
+                    && index > 0
+                    && (parameter.equals(SEGMENT) || parameter.equals(ConstantDescs.CD_Object));
+        }
+        if (parameter.equals(SEGMENT) || parameter.equals(PACKET)) {
+            return !method.equals("send");
+        }
+        if (BUFFER.matcher(parameter.descriptorString()).matches()) {
+            return !BUFFER_READER.matcher(method).matches() && !(index == 0 && TRANSFORMING.contains(method));
+        }
+        if (owner.startsWith("java/util/Base64$")) {
+            return index == 1 && parameter.isArray();
+        }
+        if (parameter.isArray()) {
+            // Of these two, the array is the output.
+            if ((method + type.descriptorString()).matches("digest\\(\\[BII\\)I|doFinal\\(\\[BI\\).")) {
+                return true;
+            }
+            return parameter.componentType().isPrimitive()
+                    ? (TRANSFORMING.contains(method)
+                            ? index > 0
+                            : !ARRAY_READER.matcher(method).matches())
+                    : method.equals("toArray") || method.equals("copyInto");
+        }
+        if (CONSUMED.matcher(parameter.descriptorString()).matches()) {
+            return !owner.startsWith("java/lang/String");
+        }
+        return switch (method) {
+            case "arraycopy" -> index == 2;
+            case "drainTo" -> true;
+            // The shape of a field's setter.
+            case "invoke", "invokeExact" ->
+                index == 0 && owner.equals("java/lang/invoke/MethodHandle") && type.parameterCount() == 2;
+            default -> false;
+        };
+    }
+
+    /** Whether the method may fill an array that none of its operands leads to in a way that is known. */
+    public static boolean changesUnknown(String owner, String method, MethodTypeDesc type) {
+        return KEEPING.matcher(owner).matches()
+                || (!method.equals("write")
+                        && owner.startsWith("java")
+                        && type.descriptorString().contains("[Ljava/nio/ByteBuffer;"));
+    }
+
+    /** Whether the JDK keeps this argument to fill it later, where no woven call would show it. */
+    public static boolean fillsLater(String owner, String method, ClassDesc parameter) {
+        return owner.startsWith("java/nio/channels/Asynchronous")
+                ? method.equals("read")
+                        && BUFFER.matcher(parameter.descriptorString()).matches()
+                : owner.matches("java/awt/image/(DataBuffer\\w+|PixelGrabber)")
+                        && method.equals(Names.CONSTRUCTOR)
+                        && parameter.isArray();
+    }
+
+    /** For a method that changes something: whether it may store this argument there. */
+    public static boolean keepsArgument(String method, ClassDesc parameter) {
+        return !method.matches("remove.*|retain.*|sort|drainTo|toArray")
+                && !parameter.descriptorString().startsWith("Ljava/util/function/");
+    }
+
+    /** Whether what it stores of such an argument is the elements. */
+    public static boolean keepsElements(String method, ClassDesc parameter) {
+        return method.startsWith("addAll") || method.equals("putAll") || method.endsWith("copy") || parameter.isArray();
+    }
+
+    /** Whether the method stores what a callback gives it, and returns that. */
+    public static boolean keepsResult(String method) {
+        return method.startsWith("compute") || method.equals("merge") || method.endsWith("ateAndGet");
+    }
+
+    /** A map's entries can change it, and most do not lead back to it. */
+    public static boolean givesEntries(String method) {
+        return method.equals("entrySet") || method.equals("sequencedEntrySet");
+    }
+
+    /** Whether the method runs some other on its first argument, which changes it unseen if that is the JDK's too. */
+    public static boolean invokes(String owner, String method, MethodTypeDesc type) {
+        return method.startsWith("invoke")
+                && (owner.equals("java/lang/reflect/Method") || owner.equals("java/lang/invoke/MethodHandle"))
+                && type.parameterCount() > 0
+                && !type.parameterType(0).isPrimitive();
+    }
+
+    /** Whether the method fills an object that a callback has given it, and returns that. */
+    public static boolean changesResult(String owner, String method) {
+        return owner.startsWith("java/util/stream/") && (method.equals("collect") || method.equals("toArray"));
+    }
+
+    /** Whether the method takes a supplier of containers to fill, which need not be new nor become its result. */
+    public static boolean fillsSupplied(String owner, MethodTypeDesc type) {
+        return owner.startsWith("java/util/stream/") && type.descriptorString().matches(".*/function/Supplier;.*\\).*");
+    }
+
+    /** Whether a hash map's or a hash set's method of this shape changes only the entry of its first argument. */
+    public static boolean changesByKey(String method, MethodTypeDesc type) {
+        return BY_KEY.contains(method)
+                && type.parameterCount() > 0
+                && type.parameterType(0).equals(ConstantDescs.CD_Object);
+    }
+
+    /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */
+    public static boolean isKnown(String owner, String method) {
+        return ACCESSOR.matcher(owner).matches()
+                || owner.matches("java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*|java/lang/System\\$Logger")
+                || (owner.startsWith("java/io/") && method.matches("(write|print|append|format).*"));
+    }
+}

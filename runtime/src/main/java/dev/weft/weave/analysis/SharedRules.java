@@ -1,0 +1,97 @@
+package dev.weft.weave.analysis;
+
+import dev.weft.PerProcess;
+import dev.weft.objects.barrier.Statics;
+import dev.weft.objects.shared.Use;
+import dev.weft.weave.code.Listing;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.code.Operands;
+import dev.weft.weave.hierarchy.ClassInfo;
+import dev.weft.weave.hierarchy.Hierarchy;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.constant.ClassDesc;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a shared class may not do, as far as its class file shows. {@link dev.weft.objects.barrier.Statics} checks the rest. */
+public final class SharedRules {
+    private SharedRules() {}
+
+    /** The cause and the fix, or null if the class is fine. */
+    public static @Nullable String refusal(Hierarchy hierarchy, ClassModel model, Map<MethodModel, Listing> methods) {
+        String name = model.thisClass().asInternalName();
+        String late = hierarchy.addAncestors(name);
+        if (late != null) {
+            return "its superclass " + Names.dotted(late)
+                    + " was in use before Weft saw that a shared class extends it."
+                    + " Annotate the superclass with @Shared, or put this class on the JVM's class path.";
+        }
+        String base =
+                Objects.requireNonNull(hierarchy.wovenChain(name).getLast().superclass());
+        if (!hierarchy.isStateless(base)) {
+            return "it extends " + Names.dotted(base)
+                    + ", whose fields and methods Weft cannot move to the object's node."
+                    + " Keep one in a field instead.";
+        }
+        for (MethodModel method : model.methods()) {
+            if ((method.flags().flagsMask() & (ClassFile.ACC_NATIVE | ClassFile.ACC_STATIC)) == ClassFile.ACC_NATIVE) {
+                return "the native method " + method.methodName().stringValue()
+                        + " would run on the caller's node. Make it static, and call it from a method.";
+            }
+        }
+        if (ClassInfo.hasAnnotation(model, PerProcess.class)) {
+            return null;
+        }
+        for (var entry : methods.entrySet()) {
+            String refusal = refusal(hierarchy, model, entry.getKey(), entry.getValue());
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable String refusal(
+            Hierarchy hierarchy, ClassModel model, MethodModel method, Listing listing) {
+        String name = method.methodName().stringValue();
+        if (name.equals(Names.INITIALISER) || ClassInfo.hasAnnotation(method, PerProcess.class)) {
+            return null;
+        }
+        int classLock = ClassFile.ACC_STATIC | ClassFile.ACC_SYNCHRONIZED;
+        boolean locksClass = (method.flags().flagsMask() & classLock) == classLock;
+        for (int i = 0; i < listing.size(); i++) {
+            locksClass |= listing.at(i) instanceof ConstantInstruction constant
+                    && constant.constantValue() instanceof ClassDesc
+                    && listing.opensBlock(listing.next(i));
+            if (listing.at(i) instanceof FieldInstruction access && isOwnTable(model, access)) {
+                ClassDesc owner = model.thisClass().asSymbol();
+                Operands operands = new Operands(owner, method, method.code().orElseThrow(), listing);
+                Use use = new Uses(listing, operands).of(i);
+                if (use == Use.ANY
+                        || (use == Use.READ
+                                && !hierarchy.isImmutable(access.typeSymbol().componentType()))) {
+                    return Statics.mutable(access.name().stringValue());
+                }
+            }
+        }
+        return locksClass ? Statics.classLock(name) : null;
+    }
+
+    /** A static array counts as a constant while its class only reads it. */
+    private static boolean isOwnTable(ClassModel model, FieldInstruction access) {
+        return access.opcode() == Opcode.GETSTATIC
+                && access.typeSymbol().isArray()
+                && access.owner().asInternalName().equals(model.thisClass().asInternalName())
+                && model.fields().stream()
+                        .anyMatch(field ->
+                                field.fieldName().equalsString(access.name().stringValue())
+                                        && (field.flags().flagsMask() & ClassFile.ACC_SYNTHETIC) == 0
+                                        && !ClassInfo.hasAnnotation(field, PerProcess.class));
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.weave.analysis;
+
+import dev.weft.objects.hooks.Substitutes;
+import dev.weft.objects.hooks.ThreadSubstitutes;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.Hierarchy;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the method of {@link Substitutes} or {@link ThreadSubstitutes} that stands in for a JDK method. */
+public final class Substitutions {
+    private static final Map<String, List<Substitution>> BY_SIGNATURE = new HashMap<>();
+
+    /** Stands in for the method of {@code owner} and its subtypes. */
+    public record Substitution(ClassDesc holder, String owner, String name, MethodTypeDesc type) {
+        public void call(CodeBuilder code) {
+            code.invokestatic(holder, name, type);
+        }
+    }
+
+    static {
+        addAll(Substitutes.class);
+        addAll(ThreadSubstitutes.class);
+    }
+
+    private static void addAll(Class<?> substitutes) {
+        ClassDesc holder = Names.desc(substitutes);
+        for (Method method : substitutes.getDeclaredMethods()) {
+            if (Modifier.isPublic(method.getModifiers())) {
+                String name = method.getName();
+                MethodTypeDesc type = Names.type(method);
+                switch (name) {
+                    case "holdsLock" -> add(name, type, new Substitution(holder, "java/lang/Thread", name, type));
+                    case "identityHashCode" ->
+                        add(name, type, new Substitution(holder, "java/lang/System", name, type));
+                    case "toIdentityString" ->
+                        add(name, type, new Substitution(holder, "java/util/Objects", name, type));
+                    case "park", "parkNanos", "parkUntil", "unpark" ->
+                        add(name, type, new Substitution(holder, "java/util/concurrent/locks/LockSupport", name, type));
+                    default ->
+                        add(
+                                name,
+                                type.dropParameterTypes(0, 1),
+                                new Substitution(holder, Names.of(type.parameterType(0)), name, type));
+                }
+            }
+        }
+    }
+
+    private Substitutions() {}
+
+    private static void add(String name, MethodTypeDesc original, Substitution substitution) {
+        BY_SIGNATURE
+                .computeIfAbsent(name + original.descriptorString(), _ -> new ArrayList<>())
+                .add(substitution);
+    }
+
+    public static @Nullable Substitution find(
+            Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        int operands = type.parameterCount() + (opcode == Opcode.INVOKESTATIC ? 0 : 1);
+        for (Substitution candidate : BY_SIGNATURE.getOrDefault(name + type.descriptorString(), List.of())) {
+            // A super call must stay one, or an override would call itself; Object's methods here are final.
+            boolean applies = candidate.owner().equals(Names.OBJECT)
+                    || (opcode != Opcode.INVOKESPECIAL && hierarchy.isSubtype(owner, candidate.owner()));
+            if (applies && candidate.type().parameterCount() == operands) {
+                return candidate;
+            }
+        }
+        return null;
+    }
+}

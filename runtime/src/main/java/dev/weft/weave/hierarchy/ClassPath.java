@@ -1,0 +1,167 @@
+package dev.weft.weave.hierarchy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/** The class files of some jars and folders, and of those that their manifests name. The first of a name wins. */
+public final class ClassPath {
+    private static final String SUFFIX = ".class";
+
+    private final Map<Path, Root> roots = new LinkedHashMap<>();
+    private final Map<String, Root> classes = new TreeMap<>();
+    private final FileVisitOption[] links;
+
+    /** A jar, which stays open so that replacing the file changes nothing here, or else a folder. */
+    public record Root(
+            Path path,
+            URL url,
+            @Nullable JarFile jar,
+            @Nullable Manifest manifest) {
+        public byte[] read(String name) {
+            try (InputStream in = jar == null
+                    ? Files.newInputStream(path.resolve(name + SUFFIX))
+                    : jar.getInputStream(jar.getJarEntry(name + SUFFIX))) {
+                return in.readAllBytes();
+            } catch (IOException e) {
+                throw broken(path, e);
+            }
+        }
+    }
+
+    /** An entry that is missing or broken is an IllegalArgumentException. */
+    public ClassPath(List<Path> entries, FileVisitOption... links) {
+        this.links = links;
+        for (Path entry : entries) {
+            if (!Files.exists(entry)) {
+                throw new IllegalArgumentException("the application jar " + entry + " does not exist");
+            }
+            add(entry.toAbsolutePath().normalize());
+        }
+    }
+
+    /**
+     * An application as its user names it, where a folder also stands for the jars in it. One that no node could run is
+     * an IllegalArgumentException, so that a cluster never starts without its classes.
+     */
+    public static ClassPath ofApplication(List<Path> entries) {
+        ClassPath classPath =
+                new ClassPath(entries.stream().flatMap(AppFolders::withJars).toList(), FileVisitOption.FOLLOW_LINKS);
+        classPath.classes.forEach((name, root) -> {
+            if (name.startsWith("BOOT-INF/classes/") || name.startsWith("WEB-INF/classes/")) {
+                throw new IllegalArgumentException(
+                        root.path() + " keeps its classes where only Spring Boot or a servlet"
+                                + " container finds them. Give the plain jar, and its libraries or their folder.");
+            }
+        });
+        if (!entries.isEmpty() && classPath.classes.isEmpty()) {
+            throw new IllegalArgumentException("there is no class in " + entries + ". Give the application's jars, a"
+                    + " folder of them, or a folder of compiled classes.");
+        }
+        return classPath;
+    }
+
+    /** The fewest jars and folders that hold all of it, in their order. They need none of the manifests' paths. */
+    public List<Path> parts() {
+        Set<Path> inFolders = roots.keySet().stream()
+                .flatMap(path -> AppFolders.withJars(path).skip(1))
+                .collect(Collectors.toSet());
+        return roots.keySet().stream().filter(path -> !inFolders.contains(path)).toList();
+    }
+
+    private void add(Path path) {
+        if (roots.containsKey(path)) {
+            return;
+        }
+        try {
+            if (Files.isDirectory(path)) {
+                try (Stream<Path> files = Files.walk(path, links)) {
+                    index(
+                            new Root(path, path.toUri().toURL(), null, null),
+                            files.map(file -> path.relativize(file).toString()));
+                }
+            } else {
+                addJar(path);
+            }
+        } catch (IOException e) {
+            throw broken(path, e);
+        }
+    }
+
+    private void addJar(Path path) throws IOException {
+        JarFile jar = new JarFile(path.toFile(), false, ZipFile.OPEN_READ, Runtime.version());
+        Manifest manifest = jar.getManifest();
+        index(
+                new Root(path, path.toUri().toURL(), jar, manifest),
+                jar.versionedStream().map(JarEntry::getName));
+        String more = manifest == null ? null : manifest.getMainAttributes().getValue("Class-Path");
+        if (more != null && !more.isBlank()) {
+            for (String entry : more.strip().split("\\s+", -1)) {
+                URI uri = path.toUri().resolve(entry);
+                // As in the JDK, a manifest may name jars that are not there.
+                if ("file".equals(uri.getScheme()) && Files.exists(Path.of(uri))) {
+                    add(Path.of(uri).normalize());
+                }
+            }
+        }
+    }
+
+    private void index(Root root, Stream<String> files) {
+        roots.put(root.path(), root);
+        files.filter(file -> file.endsWith(SUFFIX) && !file.equals("module-info.class"))
+                .forEach(file -> classes.putIfAbsent(file.substring(0, file.length() - SUFFIX.length()), root));
+    }
+
+    private static IllegalArgumentException broken(Path path, IOException cause) {
+        return new IllegalArgumentException(
+                path + " is not a readable jar (" + cause.getMessage() + "). Build or copy it again.", cause);
+    }
+
+    /** Internal names, sorted. */
+    public Set<String> names() {
+        return classes.keySet();
+    }
+
+    public @Nullable Root rootOf(String name) {
+        return classes.get(name);
+    }
+
+    public byte @Nullable [] read(String name) {
+        Root root = classes.get(name);
+        return root == null ? null : root.read(name);
+    }
+
+    public URL[] urls() {
+        return roots.values().stream().map(Root::url).toArray(URL[]::new);
+    }
+
+    /** Names the classes' contents, whatever the jars' names, order of entries and timestamps. */
+    public String digest() {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            classes.forEach((name, root) -> digest.update(root.read(name)));
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.weave.analysis.Substitutions;
+import dev.weft.weave.code.Names;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Arrays;
+import java.util.Set;
+
+/** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
+final class CallSites {
+    /** Classes whose methods reach the fields of their first argument. */
+    private static final Set<String> REFLECTIVE = Names.words("""
+            java/lang/reflect/Field java/lang/invoke/VarHandle java/lang/invoke/MethodHandle sun/misc/Unsafe
+            java/util/concurrent/atomic/AtomicIntegerFieldUpdater java/util/concurrent/atomic/AtomicLongFieldUpdater
+            java/util/concurrent/atomic/AtomicReferenceFieldUpdater""");
+
+    private static final Set<String> BLOCKING = Names.words("""
+            sleep join timedJoin timedWait park parkNanos parkUntil await awaitNanos awaitUntil awaitUninterruptibly
+            awaitAdvance arriveAndAwaitAdvance awaitTermination invokeAll invokeAny exchange""");
+    private static final Set<String> BLOCKING_IN_QUEUES =
+            Names.words("take takeFirst takeLast put putFirst putLast poll offer transfer get");
+
+    private CallSites() {}
+
+    /** Whether a call of this method is changed, so that a method reference to it must be too. */
+    static boolean isWoven(WovenClass in, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        return in.purity.exposes(owner, name, type)
+                || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
+                || blocks(owner, name)
+                || TaskSites.spawns(in.hierarchy, owner, name)
+                || WorkerSites.callsFunction(in.hierarchy, opcode, owner, name)
+                || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
+                || REFLECTIVE.contains(owner)
+                || IdentitySites.STAND_INS.containsKey(owner);
+    }
+
+    static void weave(WovenMethod site, int index, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        MethodTypeDesc type = call.typeSymbol();
+        if (site.owner.purity.exposes(owner, name, type) && !interruptsItself(site, index, call)) {
+            site.expose();
+        }
+        TaskSites.weave(site, index, call);
+        if (awaitsCondition(owner, name)) {
+            site.hook("checkpoint");
+        }
+        boolean reflects = REFLECTIVE.contains(owner)
+                && call.opcode() != Opcode.INVOKESTATIC
+                && !name.equals("equals")
+                && type.parameterCount() > 0
+                && site.owner.hierarchy.mayBeShared(type.parameterType(0))
+                && site.mayBeShared(index, 1);
+        boolean swaps = reflects && name.matches("(weakC|c)ompareAndSet.*");
+        boolean reads = reflects && name.startsWith("get") && !name.startsWith("getAnd");
+        int accessor = reflects ? checkReflection(site, type, !swaps && !reads) : -1;
+        // Object.wait has a checkpoint of its own.
+        boolean pauses = blocks(owner, name) && !name.equals("wait");
+        if (pauses) {
+            site.hook("pausing");
+        }
+        var substitution = Substitutions.find(site.owner.hierarchy, call.opcode(), owner, name, type);
+        if (substitution != null) {
+            substitution.call(site.code);
+        } else if (name.equals(Names.CONSTRUCTOR)) {
+            construct(site, index, call);
+        } else if (PermitSites.applies(site, call)) {
+            PermitSites.weave(site, call);
+        } else if (IdentitySites.comparesByVarHandle(site, call)) {
+            IdentitySites.compare(site, call);
+        } else if (call.opcode() == Opcode.INVOKESPECIAL
+                && site.owner.shareable
+                && !site.owner.hierarchy.isWoven(owner)) {
+            callJdkSuper(site, call);
+        } else {
+            site.code.with(call);
+        }
+        if (swaps && type.returnType().equals(ConstantDescs.CD_boolean)) {
+            site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
+            site.hook("reflecting");
+        }
+        // A lock that has been taken must reach its try block, so nothing is thrown after lock().
+        if (blocks(owner, name)) {
+            site.hook("woke");
+        }
+    }
+
+    static boolean blocks(String owner, String name) {
+        return BLOCKING.contains(name)
+                ? owner.startsWith("java/util/concurrent/") || owner.equals("java/lang/Thread")
+                : (name.equals("wait") && owner.equals(Names.OBJECT))
+                        || (BLOCKING_IN_QUEUES.contains(name)
+                                && owner.matches(
+                                        "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
+    }
+
+    private static boolean awaitsCondition(String owner, String name) {
+        return owner.equals("java/util/concurrent/locks/Condition") && name.startsWith("await");
+    }
+
+    private static boolean interruptsItself(WovenMethod site, int index, InvokeInstruction call) {
+        return call.name().equalsString("interrupt")
+                && site.listing.at(index - 1) instanceof InvokeInstruction before
+                && before.owner().name().equalsString("java/lang/Thread")
+                && before.name().equalsString("currentThread");
+    }
+
+    /** Shows the hook the receiver and the first argument, and leaves the stack as it was. Returns their two locals. */
+    private static int checkReflection(WovenMethod site, MethodTypeDesc type, boolean writes) {
+        int accessor = site.newLocal(TypeKind.REFERENCE);
+        int target = site.newLocal(TypeKind.REFERENCE);
+        int[] slots = site.storeArguments(type);
+        site.code
+                .dup()
+                .dup()
+                .astore(accessor)
+                .aload(slots[0])
+                .dup()
+                .astore(target)
+                .loadConstant(writes ? 1 : 0);
+        site.hook("reflecting");
+        site.loadArguments(type, slots);
+        return accessor;
+    }
+
+    private static void construct(WovenMethod site, int index, InvokeInstruction call) {
+        boolean onThis = site.operands.input(index, 0).isThis;
+        IdentitySites.construct(site, index, call);
+        site.initialised |= onThis;
+        if (onThis && site.owner.root && call.owner().name().equalsString(site.owner.superclass())) {
+            site.code.aload(0).dup();
+            site.hook("constructing");
+            site.code.putfield(site.owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
+        }
+    }
+
+    private static void callJdkSuper(WovenMethod site, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        switch (call.name().stringValue() + call.type().stringValue()) {
+            case String method
+            when method.equals("equals(Ljava/lang/Object;)Z") && isObjects(owner, "equals") -> site.hook("same");
+            case String method
+            when method.equals("hashCode()I") && isObjects(owner, "hashCode") -> site.hook("identityHash");
+            case "clone()Ljava/lang/Object;" -> {
+                site.code.dup();
+                site.hook("cloning");
+                site.code.with(call);
+            }
+            default -> site.code.with(call);
+        }
+    }
+
+    /** Whether an unwoven class has Object's own {@code equals} or {@code hashCode}. */
+    static boolean isObjects(String unwoven, String method) {
+        try {
+            return Arrays.stream(Class.forName(Names.dotted(unwoven), false, CallSites.class.getClassLoader())
+                            .getMethods())
+                    .anyMatch(found -> found.getName().equals(method) && found.getDeclaringClass() == Object.class);
+        } catch (ClassNotFoundException e) {
+            throw new IllegalArgumentException("its superclass " + Names.dotted(unwoven) + " is missing", e);
+        }
+    }
+}

@@ -1,0 +1,484 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.weave.analysis.CacheStores;
+import dev.weft.weave.analysis.Constructors;
+import dev.weft.weave.analysis.JdkEffects;
+import dev.weft.weave.code.Listing;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.code.Operands;
+import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
+import dev.weft.weave.hierarchy.Hierarchy;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Weaves the write barrier of {@code objects.barrier.Parts} around each instruction that may change an object: a store into a
+ * field or an array, and a call that {@link JdkEffects} names. One hook comes before, and gives what {@code changed}
+ * must look at afterwards.
+ *
+ * <p>A tight loop looks at an object only before its first store there and after its last, so that the JIT can still
+ * keep the loop free of calls.
+ */
+final class ChangeSites {
+    private static final String CHANGING = "changing";
+    private static final String BY_CALL = "changingByCall";
+    private static final String READING = "reading";
+    private static final String LENDING = "lending";
+
+    /** An operand of a call, -1 being the receiver, and its hook. */
+    private record Operand(int index, String hook) {}
+
+    /** A store in a tight loop. {@code source} is the instruction that gives its target, if that never varies, or -1. */
+    private record InLoop(int last, int source) {}
+
+    private final WovenMethod site;
+    private final Map<Integer, InLoop> inLoops = new HashMap<>();
+    private final Map<Integer, List<InLoop>> loopEntries = new HashMap<>();
+    private final Map<Integer, List<InLoop>> loopExits = new HashMap<>();
+    private final Map<TypeKind, Integer> spares = new HashMap<>();
+
+    /** What is left to do after the instruction in hand: for the value on the stack, and for these locals. */
+    private boolean onStack;
+
+    private boolean keepsResult;
+    private boolean changesUnknown;
+
+    private final List<Integer> inLocals = new ArrayList<>();
+
+    /** The local that has the key under which the call in hand changes its receiver, or -1. */
+    private int keyLocal = -1;
+
+    /** Whether this is a constructor that may give its object away before it has stored into it for the last time. */
+    private final boolean leaksThis;
+
+    /** Writes the start of the method. */
+    ChangeSites(WovenMethod site, Map<Integer, Integer> tightLoops) {
+        this.site = site;
+        leaksThis = site.isNamed(Names.CONSTRUCTOR)
+                && site.listing.elements.stream()
+                        .anyMatch(element ->
+                                element instanceof FieldInstruction access && access.opcode() == Opcode.PUTFIELD)
+                && Constructors.mayLeak(site.owner.hierarchy, site.listing, site.operands);
+        tightLoops.forEach(this::planLoop);
+    }
+
+    /** Whether a method reference must go through a bridge, so that its call is woven. */
+    static boolean isWoven(Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        return !operands(hierarchy, opcode, owner, name, type).isEmpty() || JdkEffects.fillsSupplied(owner, type);
+    }
+
+    void before(int index) {
+        for (InLoop store : loopExits.getOrDefault(index, List.of())) {
+            site.code.aload(store.last).aconst_null().astore(store.last);
+            site.hook("changed");
+        }
+        for (InLoop store : loopEntries.getOrDefault(index, List.of())) {
+            if (store.source < 0) {
+                site.code.aconst_null();
+            } else {
+                repeat(store.source);
+                site.hook(CHANGING);
+            }
+            site.code.astore(store.last);
+        }
+        switch (site.listing.at(index)) {
+            case InvokeInstruction call -> call(index, call);
+            case FieldInstruction access when isInEnum(access) -> site.expose();
+            case FieldInstruction access
+            when access.opcode() == Opcode.PUTFIELD -> {
+                attachToField(index, access);
+                if (mayKeepView(index, access)) {
+                    site.code.dup2();
+                    site.hook("changingUnlessView");
+                    site.code.dup_x2().pop();
+                    onStack = true;
+                } else {
+                    store(index, TypeKind.from(access.typeSymbol()), false);
+                }
+            }
+            case ArrayStoreInstruction store -> {
+                if (store.typeKind() == TypeKind.REFERENCE && !isNew(index) && mayBePart(index, 2)) {
+                    site.code.dup2_x1().pop2().dup2().swap();
+                    site.hook("attaching");
+                    site.code.dup_x2().pop();
+                }
+                store(index, store.typeKind().asLoadable(), true);
+            }
+            case null, default -> {}
+        }
+    }
+
+    void after(int index) {
+        if (onStack) {
+            site.hook("changed");
+        }
+        if (keepsResult) {
+            site.code.dup().aload(inLocals.getFirst()).swap();
+            site.hook("attaching");
+        }
+        for (int local : inLocals) {
+            site.code.aload(local);
+            if (keyLocal >= 0) {
+                site.code.aload(keyLocal);
+            }
+            site.hook(keyLocal >= 0 ? "changedKey" : "changed");
+        }
+        if (changesUnknown) {
+            site.hook("changingUnknown");
+        }
+        changesUnknown = false;
+        keyLocal = -1;
+        onStack = false;
+        keepsResult = false;
+        inLocals.clear();
+        if (site.listing.at(index) instanceof InvokeInstruction call
+                && JdkEffects.changesResult(
+                        call.owner().asInternalName(), call.name().stringValue())) {
+            site.code.dup();
+            site.hook("changed");
+        }
+    }
+
+    /** The fields of an enum's constants are as good as statics, but code can reach them without naming one. */
+    private boolean isInEnum(FieldInstruction access) {
+        FieldInfo field = field(access);
+        return field != null
+                && !site.isNamed(Names.CONSTRUCTOR)
+                && site.owner.hierarchy.info(field.owner()).is(ClassFile.ACC_ENUM)
+                && !(field.is(ClassFile.ACC_FINAL) && site.owner.hierarchy.isImmutable(field.type()));
+    }
+
+    /** Null unless it is an instance field of a woven class. */
+    private @Nullable FieldInfo field(FieldInstruction access) {
+        String owner = access.owner().asInternalName();
+        return (access.opcode() == Opcode.GETFIELD || access.opcode() == Opcode.PUTFIELD)
+                        && site.owner.hierarchy.isWoven(owner)
+                ? site.owner.hierarchy.field(owner, access.name().stringValue())
+                : null;
+    }
+
+    // Stores
+
+    /** Null unless the instruction is a store whose target may be a part. */
+    private @Nullable String hookOfStore(int index) {
+        if (site.listing.at(index) instanceof ArrayStoreInstruction) {
+            return isNew(index) ? null : CHANGING;
+        }
+        if (!(site.listing.at(index) instanceof FieldInstruction access) || access.opcode() != Opcode.PUTFIELD) {
+            return null;
+        }
+        boolean constructs = site.isNamed(Names.CONSTRUCTOR)
+                && (site.operands.input(index, 0).isThis
+                        ? !(leaksThis && site.initialised)
+                        : !site.operands.thisIsFixed);
+        if (constructs || site.owner.hierarchy.isShared(access.owner().asInternalName())) {
+            return null;
+        }
+        FieldInfo field = field(access);
+        if (field != null && CacheStores.fillsCache(site.owner.hierarchy, site.owner.model, site.method, field)) {
+            return null;
+        }
+        return field != null && field.is(ClassFile.ACC_TRANSIENT) ? "changingTransient" : CHANGING;
+    }
+
+    private boolean mayKeepView(int index, FieldInstruction access) {
+        return CHANGING.equals(hookOfStore(index))
+                && !inLoops.containsKey(index)
+                && site.operands.input(index, 0).isThis
+                && CacheStores.mayKeepView(site.owner.hierarchy, site.method, access.typeSymbol());
+    }
+
+    /** Whether the first operand has been nowhere but on the stack, or in one local variable, since it was made. */
+    private boolean isNew(int index) {
+        Operands.Value target = site.operands.input(index, 0);
+        return site.locals.isPrivate(index, 0)
+                || (!target.isLost()
+                        && switch (site.listing.at(site.operands.producer(index, 0))) {
+                            case NewPrimitiveArrayInstruction _,
+                                    NewReferenceArrayInstruction _,
+                                    NewObjectInstruction _ -> true;
+                            case null, default -> false;
+                        });
+    }
+
+    private boolean mayBePart(int index, int operand) {
+        ClassDesc type = site.operands.input(index, operand).type;
+        return type == null || !site.owner.hierarchy.isImmutable(type);
+    }
+
+    private void attachToField(int index, FieldInstruction access) {
+        if (access.typeSymbol().isPrimitive() || !mayBePart(index, 1)) {
+            return;
+        }
+        FieldInfo field = FieldSites.shareableField(site, index, access);
+        if (field != null && field.isState()) {
+            site.code.dup2().loadConstant(site.owner.hierarchy.mask(field));
+            site.hook("attachingToField");
+        }
+        if (CHANGING.equals(hookOfStore(index))) {
+            site.code.dup2();
+            site.hook("attaching");
+        }
+    }
+
+    private void store(int index, TypeKind kind, boolean isElement) {
+        String hook = hookOfStore(index);
+        InLoop inLoop = inLoops.get(index);
+        if (hook == null || (inLoop != null && inLoop.source >= 0)) {
+            return;
+        }
+        // The value waits in a local if it is a number. A reference there could make the verifier load its class.
+        int spare = kind == TypeKind.REFERENCE ? -1 : spares.computeIfAbsent(kind, site::newLocal);
+        if (spare >= 0) {
+            site.code.storeLocal(kind, spare);
+        }
+        int above = (spare < 0 ? 1 : 0) + (isElement ? 1 : 0);
+        if (above == 1) {
+            site.code.swap();
+        } else if (above == 2) {
+            site.code.dup2_x1().pop2();
+        }
+        site.code.dup();
+        if (inLoop != null) {
+            Label same = site.code.newLabel();
+            site.code.aload(inLoop.last).if_acmpeq(same).dup().aload(inLoop.last);
+            site.hook("changingInLoop");
+            site.code.astore(inLoop.last).labelBinding(same);
+            if (above == 1) {
+                site.code.swap();
+            } else if (above == 2) {
+                site.code.dup_x2().pop();
+            }
+        } else {
+            site.hook(hook);
+            site.code.swap();
+            if (above == 1) {
+                site.code.dup2_x1().pop2();
+            } else if (above == 2) {
+                site.code.dup2_x2().pop2();
+            }
+            onStack = true;
+        }
+        if (spare >= 0) {
+            site.code.loadLocal(kind, spare);
+        }
+    }
+
+    private void planLoop(int head, int end) {
+        List<InLoop> stores = new ArrayList<>();
+        for (int i = head; i <= end; i++) {
+            if (CHANGING.equals(hookOfStore(i)) && !site.isNamed(Names.CONSTRUCTOR)) {
+                int source = site.operands.producer(i, 0);
+                InLoop store =
+                        new InLoop(site.newLocal(TypeKind.REFERENCE), isInvariant(source, head, end) ? source : -1);
+                site.code.aconst_null().astore(store.last);
+                inLoops.put(i, store);
+                stores.add(store);
+            }
+        }
+        if (stores.isEmpty()) {
+            return;
+        }
+        loopEntries.put(head, stores);
+        IntStream.rangeClosed(head, end)
+                .flatMap(i -> site.listing.at(i) instanceof ReturnInstruction
+                        ? IntStream.of(i)
+                        : Listing.targets(site.listing.at(i)).stream()
+                                .mapToInt((Label label) -> site.listing.position(label))
+                                .filter(target -> target < head || target > end)
+                                .map(site.listing::next))
+                .distinct()
+                .forEach(exit ->
+                        loopExits.computeIfAbsent(exit, _ -> new ArrayList<>()).addAll(stores));
+    }
+
+    /** Whether the instruction reads the same value in each round: a local, a field of this, or an element of such. */
+    private boolean isInvariant(int index, int head, int end) {
+        Stream<@Nullable CodeElement> loop = IntStream.rangeClosed(head, end).mapToObj(site.listing::at);
+        return index > head
+                && switch (site.listing.at(index)) {
+                    case LoadInstruction load ->
+                        loop.noneMatch(other -> (other instanceof StoreInstruction store && store.slot() == load.slot())
+                                || (other instanceof IncrementInstruction step && step.slot() == load.slot()));
+                    case FieldInstruction read ->
+                        isPlain(field(read))
+                                && site.operands.input(index, 0).isThis
+                                && loop.noneMatch(other -> other instanceof FieldInstruction write
+                                        && write.opcode() == Opcode.PUTFIELD
+                                        && write.name().equals(read.name()));
+                    case ArrayLoadInstruction load ->
+                        load.typeKind() == TypeKind.REFERENCE
+                                && loop.noneMatch(other -> other instanceof ArrayStoreInstruction store
+                                        && store.typeKind() == load.typeKind())
+                                && isInvariant(site.operands.producer(index, 0), head, end)
+                                && isInvariant(site.operands.producer(index, 1), head, end);
+                    case null, default -> false;
+                };
+    }
+
+    private static boolean isPlain(@Nullable FieldInfo field) {
+        return field != null && !field.is(ClassFile.ACC_VOLATILE);
+    }
+
+    /** Reads an invariant value ahead of its loop, which may run no round, so nothing may be thrown. */
+    private void repeat(int index) {
+        CodeElement read = site.listing.elements.get(index);
+        if (read instanceof ArrayLoadInstruction) {
+            repeat(site.operands.producer(index, 0));
+            repeat(site.operands.producer(index, 1));
+            site.hook("elementOrNull");
+        } else {
+            (read instanceof FieldInstruction ? site.code.aload(0) : site.code).with(read);
+        }
+    }
+
+    // Calls
+
+    private static List<Operand> operands(
+            Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        List<Operand> operands = new ArrayList<>(0);
+        boolean isInstance = opcode != Opcode.INVOKESTATIC && !name.equals(Names.CONSTRUCTOR);
+        String jdk = !hierarchy.isWoven(owner)
+                ? owner
+                : name.equals(Names.CONSTRUCTOR) ? null : hierarchy.unwovenOwner(owner, name);
+        if (jdk == null) {
+            return operands;
+        }
+        if (isInstance && JdkEffects.isChangeable(jdk)) {
+            if (JdkEffects.changesReceiver(name)) {
+                operands.add(new Operand(-1, BY_CALL));
+            } else if (JdkEffects.changesSomeReceivers(jdk, name)) {
+                operands.add(new Operand(-1, READING));
+            }
+        }
+        for (int i = 0; i < type.parameterCount(); i++) {
+            if (JdkEffects.fillsLater(jdk, name, type.parameterType(i))) {
+                operands.add(new Operand(i, LENDING));
+            } else if (JdkEffects.changesArgument(jdk, name, type, i)) {
+                operands.add(new Operand(i, BY_CALL));
+            } else if (i == 0 && JdkEffects.invokes(jdk, name, type)) {
+                operands.add(new Operand(i, "invoking"));
+            }
+        }
+        return operands;
+    }
+
+    /** Whether the call leaves woven code and the JDK's plain classes with something mutable, and not just to print it. */
+    private boolean mayChangeUnseen(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        return site.owner.purity.exposes(owner, name, call.typeSymbol())
+                && !JdkEffects.isKnown(owner, name)
+                && !call.typeSymbol().parameterList().stream()
+                        .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
+    }
+
+    private void call(int index, InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        List<Operand> operands = operands(
+                site.owner.hierarchy,
+                call.opcode(),
+                call.owner().asInternalName(),
+                call.name().stringValue(),
+                type);
+        operands.removeIf(operand -> operand.index < 0 && (site.locals.isPrivate(index, 0) || isFreshBuilder(index)));
+        if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type) || mayChangeUnseen(call)) {
+            site.hook("changingUnseen");
+        }
+        changesUnknown = JdkEffects.changesUnknown(
+                call.owner().asInternalName(), call.name().stringValue(), type);
+        if (changesUnknown) {
+            site.hook("changingUnknown");
+        }
+        if (call.opcode() != Opcode.INVOKESTATIC
+                && type.parameterCount() == 0
+                && JdkEffects.givesEntries(call.name().stringValue())) {
+            site.code.dup();
+            site.hook("listingEntries");
+        }
+        if (operands.isEmpty()) {
+            return;
+        }
+        int[] slots = site.storeArguments(type);
+        if (operands.equals(List.of(new Operand(-1, BY_CALL)))
+                && JdkEffects.changesByKey(call.name().stringValue(), type)) {
+            keyLocal = slots[0];
+        }
+        for (Operand operand : operands) {
+            if (operand.index < 0) {
+                site.code.dup();
+            } else {
+                site.code.aload(slots[operand.index]);
+            }
+            if (keyLocal >= 0) {
+                site.code.aload(keyLocal);
+            }
+            site.hook(keyLocal >= 0 ? "changingKey" : operand.hook);
+            if (!operand.hook.equals(READING) && !operand.hook.equals(LENDING)) {
+                inLocals.add(site.newLocal(TypeKind.REFERENCE));
+                site.code.astore(inLocals.getLast());
+            }
+        }
+        if (!inLocals.isEmpty()) {
+            attachArguments(index, call, operands.getFirst().index, slots);
+        }
+        site.loadArguments(type, slots);
+    }
+
+    /** {@code target} is the operand that the call changes. A callback's result can be claimed only once it is stored. */
+    private void attachArguments(int index, InvokeInstruction call, int target, int[] slots) {
+        String name = call.name().stringValue();
+        int operand = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
+        for (int i = 0; i < slots.length; i++) {
+            ClassDesc parameter = call.typeSymbol().parameterType(i);
+            if (i != target
+                    && !parameter.isPrimitive()
+                    && mayBePart(index, operand)
+                    && JdkEffects.keepsArgument(name, parameter)) {
+                (target < 0 ? site.code.dup() : site.code.aload(slots[target])).aload(slots[i]);
+                site.hook(JdkEffects.keepsElements(name, parameter) ? "attachingAll" : "attaching");
+            }
+            operand += TypeKind.from(parameter).slotSize();
+        }
+        keepsResult =
+                JdkEffects.keepsResult(name) && !call.typeSymbol().returnType().isPrimitive();
+    }
+
+    /** Older compilers join strings by a chain of calls on a new builder, which the JIT must still recognise. */
+    private boolean isFreshBuilder(int index) {
+        int link = index;
+        while (!isNew(link)) {
+            link = site.operands.producer(link, 0);
+            if (!(site.listing.at(link) instanceof InvokeInstruction call
+                    && call.owner().name().equalsString("java/lang/StringBuilder")
+                    && call.name().equalsString("append"))) {
+                return false;
+            }
+        }
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && call.owner().name().equalsString("java/lang/StringBuilder");
+    }
+}

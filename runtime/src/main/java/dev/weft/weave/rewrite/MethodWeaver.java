@@ -1,0 +1,184 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.objects.shared.WasSynchronized;
+import dev.weft.weave.analysis.Polls;
+import dev.weft.weave.code.Listing;
+import dev.weft.weave.code.Names;
+import java.lang.classfile.AccessFlags;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ConstantDescs;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one method anew, handing each instruction to the part that knows it. */
+final class MethodWeaver {
+    private final WovenMethod site;
+    private final WovenClass owner;
+    private final Listing listing;
+    private final CodeBuilder code;
+
+    private MethodWeaver(WovenMethod site) {
+        this.site = site;
+        this.owner = site.owner;
+        this.listing = site.listing;
+        this.code = site.code;
+    }
+
+    static void weave(WovenClass owner, ClassBuilder builder, MethodModel method, Listing listing) {
+        int flags = method.flags().flagsMask();
+        boolean locks = MonitorSites.locksShareable(owner, method);
+        if (locks) {
+            flags &= ~ClassFile.ACC_SYNCHRONIZED;
+        }
+        builder.withMethod(method.methodName(), method.methodType(), flags, copy -> {
+            for (MethodElement element : method) {
+                if (element instanceof CodeModel) {
+                    copy.withCode(code -> new MethodWeaver(new WovenMethod(owner, method, listing, code)).write());
+                } else if (!(element instanceof AccessFlags)) {
+                    copy.with(element);
+                }
+            }
+            if (locks) {
+                List<Annotation> annotations = new ArrayList<>();
+                method.findAttribute(Attributes.runtimeVisibleAnnotations())
+                        .ifPresent(own -> annotations.addAll(own.annotations()));
+                annotations.add(Annotation.of(Names.desc(WasSynchronized.class)));
+                copy.with(RuntimeVisibleAnnotationsAttribute.of(annotations));
+            }
+        });
+    }
+
+    /** Ends the initialiser of a shared class. */
+    static void checkClass(WovenClass owner, CodeBuilder code) {
+        code.loadConstant(owner.desc).loadConstant(owner.refusal == null ? ConstantDescs.NULL : owner.refusal);
+        Names.hook(code, "initialised");
+    }
+
+    private void write() {
+        for (CodeElement element : listing.elements) {
+            if (element instanceof LineNumber first) {
+                code.lineNumber(first.line());
+                break;
+            }
+        }
+        site.begin();
+        Label initialiser = beginInitialiser();
+        Prologues.write(site);
+        TaskSites.begin(site);
+        if (site.isNamed("$deserializeLambda$")) {
+            owner.lambdas.unbridge(site);
+        }
+        if (owner.recursive.contains(Polls.signature(site.method))) {
+            site.hook("pollInRecursion");
+        }
+        BitSet polls = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
+        BitSet handlers = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
+        Map<Integer, Integer> loops = Polls.tightLoops(listing);
+        ChangeSites changes = new ChangeSites(site, loops);
+        HandlerSites guards = new HandlerSites(site);
+        UpdateSites updates = new UpdateSites(site);
+        MonitorSites monitors = new MonitorSites(site);
+        monitors.begin();
+        SignalSites signals = new SignalSites(site);
+        WorkerSites workers = new WorkerSites(site);
+        int loopEnd = -1;
+        for (int i = 0; i < listing.size(); i++) {
+            if (loops.containsKey(i)) {
+                loopEnd = loops.get(i);
+                FieldSites.noteReads(site, i, loopEnd);
+            }
+            site.readsNoted = i <= loopEnd;
+            if (handlers.get(i)) {
+                site.hook("pollInHandler");
+            }
+            if (polls.get(i)) {
+                site.hook("poll");
+            }
+            signals.before(i);
+            changes.before(i);
+            workers.before(i);
+            updates.before(i);
+            guards.before(i);
+            if (!monitors.weave(i)) {
+                weave(i);
+            }
+            guards.after(i);
+            updates.after(i);
+            changes.after(i);
+            workers.after(i);
+        }
+        monitors.end();
+        if (initialiser != null) {
+            Label handler = code.newBoundLabel();
+            site.hook("initialiserEnds");
+            code.athrow().exceptionCatchAll(initialiser, handler, handler);
+        }
+    }
+
+    /** Returns where the initialiser's own code starts, or null in any other method. */
+    private @Nullable Label beginInitialiser() {
+        if (!site.isNamed(Names.INITIALISER)) {
+            return null;
+        }
+        code.loadConstant(Names.dotted(owner.info.name()));
+        site.hook("initialiserBegins");
+        return code.newBoundLabel();
+    }
+
+    private void weave(int index) {
+        CodeElement element = listing.elements.get(index);
+        switch (element) {
+            case FieldInstruction access -> FieldSites.weave(site, index, access);
+            case ArrayStoreInstruction store -> FieldSites.weave(site, index, store);
+            case InvokeInstruction call -> CallSites.weave(site, index, call);
+            case InvokeDynamicInstruction call -> owner.lambdas.weave(code, call);
+            case NewObjectInstruction made
+            when IdentitySites.STAND_INS.containsKey(made.className().asInternalName()) ->
+                code.new_(IdentitySites.STAND_INS.get(made.className().asInternalName()));
+            case BranchInstruction branch
+            when comparesShared(index, branch.opcode()) -> {
+                site.hook("same");
+                code.branch(branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
+            }
+            case ReturnInstruction _
+            when site.isNamed(Names.INITIALISER) -> {
+                if (owner.shared) {
+                    checkClass(owner, code);
+                }
+                site.hook("initialiserEnds");
+                code.with(element);
+            }
+            case StackMapTableAttribute _ -> {}
+            default -> code.with(element);
+        }
+    }
+
+    private boolean comparesShared(int index, Opcode opcode) {
+        return (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE)
+                && site.mayBeShared(index, 0)
+                && site.mayBeShared(index, 1);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.weave.code.Names;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
+
+/** Weaves the calls that take and give back a semaphore's permits; see {@code objects.barrier.SemaphorePermits}. */
+final class PermitSites {
+    private static final Set<String> METHODS =
+            Names.words("acquire acquireUninterruptibly tryAcquire drainPermits release");
+
+    private PermitSites() {}
+
+    static boolean applies(WovenMethod site, InvokeInstruction call) {
+        return call.opcode() == Opcode.INVOKEVIRTUAL
+                && METHODS.contains(call.name().stringValue())
+                && site.owner.hierarchy.isSubtype(call.owner().asInternalName(), "java/util/concurrent/Semaphore");
+    }
+
+    /** Writes the call too. No other hook may come between it and this one, since the thread could stop there. */
+    static void weave(WovenMethod site, InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        int[] slots = site.storeArguments(type);
+        int semaphore = site.newLocal(TypeKind.REFERENCE);
+        int count = site.newLocal(TypeKind.INT);
+        site.code.dup().astore(semaphore);
+        if (slots.length > 0 && type.parameterType(0).equals(ConstantDescs.CD_int)) {
+            site.code.iload(slots[0]);
+        } else {
+            site.code.iconst_1();
+        }
+        site.code.istore(count);
+        boolean releases = call.name().equalsString("release");
+        if (releases) {
+            site.code.aload(semaphore).iload(count);
+            site.hook("releasingPermits");
+        }
+        site.loadArguments(type, slots);
+        site.code.with(call);
+        if (!releases) {
+            // The result is whether it got them, or how many.
+            if (TypeKind.from(type.returnType()).asLoadable() == TypeKind.INT) {
+                site.code.dup().iload(count).imul().istore(count);
+            }
+            site.code.aload(semaphore).iload(count).loadConstant(handlerReleases(site) ? 1 : 0);
+            site.hook("acquiredPermits");
+        }
+    }
+
+    private static boolean handlerReleases(WovenMethod site) {
+        for (var range : site.listing.catches) {
+            for (int i = site.listing.position(range.handler());
+                    i < site.listing.size() && !(site.listing.at(i) instanceof ThrowInstruction);
+                    i++) {
+                if (site.listing.at(i) instanceof InvokeInstruction call
+                        && call.name().equalsString("release")
+                        && applies(site, call)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,134 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.objects.shared.Operation;
+import dev.weft.weave.analysis.Polls;
+import dev.weft.weave.code.Boxing;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
+
+/** The start of an instance method that may belong to a shared object, which sends the call where it must run. */
+final class Prologues {
+    private static final Set<String> TASK_METHODS = Names.words("run call get compute");
+
+    private Prologues() {}
+
+    static void write(WovenMethod site) {
+        if (site.is(ClassFile.ACC_STATIC | ClassFile.ACC_BRIDGE)
+                || site.isNamed(Names.CONSTRUCTOR)
+                || site.isNamed("finalize")) {
+            return;
+        }
+        if (isTask(site)) {
+            task(site);
+        }
+        if (site.owner.shareable && !isDetachedLambda(site)) {
+            method(site);
+        } else if (site.owner.shareable || !site.owner.pathToOuter.isEmpty()) {
+            companion(site);
+        }
+    }
+
+    private static boolean isTask(WovenMethod site) {
+        return site.method.methodTypeSymbol().parameterCount() == 0
+                && TASK_METHODS.contains(site.method.methodName().stringValue())
+                && !site.owner.shared
+                && site.owner.model.majorVersion() >= ClassFile.JAVA_7_VERSION
+                && TaskSites.TASKS.stream()
+                        .anyMatch(task -> site.owner.hierarchy.isSubtype(site.owner.info.name(), Names.of(task)));
+    }
+
+    /** {@code if (isGiven(this)) return perform(this, this method);} */
+    private static void task(WovenMethod site) {
+        Label here = site.code.newLabel();
+        site.code.aload(0);
+        site.hook("isGiven");
+        site.code.ifeq(here).aload(0).loadConstant(handle(site));
+        leave(site, "perform", here);
+    }
+
+    /** A lambda that only passes {@code this} around runs where it is called, so its arguments are not copied. */
+    private static boolean isDetachedLambda(WovenMethod site) {
+        if (!site.is(ClassFile.ACC_SYNTHETIC)
+                || !site.method.methodName().stringValue().startsWith("lambda$")) {
+            return false;
+        }
+        for (int i = 0; i < site.listing.size(); i++) {
+            if (site.listing.at(i) instanceof Instruction instruction
+                    && (instruction.opcode() == Opcode.GETFIELD || instruction.opcode() == Opcode.PUTFIELD)
+                    && site.operands.input(i, 0).isThis) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** {@code frame = frameIn(identity); if (frame == null) return call(this, key, arguments);} */
+    private static void method(WovenMethod site) {
+        CodeBuilder code = site.code;
+        code.aload(0);
+        if (site.owner.info.isInterface()) {
+            site.hook("identity");
+        } else {
+            code.getfield(site.owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
+        }
+        site.hook("frameIn");
+        site.frameSlot = site.newLocal(TypeKind.REFERENCE);
+        Label here = code.newLabel();
+        code.dup().astore(site.frameSlot).ifnonnull(here);
+        code.aload(0).loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
+        finish(site, "call", here);
+    }
+
+    /**
+     * For a lambda or an inner object, which any thread may run: {@code if (isOutside(outer)) return inside(outer, this
+     * method, this, arguments);}
+     */
+    private static void companion(WovenMethod site) {
+        CodeBuilder code = site.code;
+        Label here = code.newLabel();
+        int outer = site.newLocal(TypeKind.REFERENCE);
+        code.aload(0);
+        for (FieldInfo link : site.owner.pathToOuter) {
+            code.getfield(ClassDesc.ofInternalName(link.owner()), link.name(), link.type());
+        }
+        code.dup().astore(outer);
+        site.hook("isOutside");
+        code.ifeq(here).aload(outer);
+        code.loadConstant(handle(site));
+        code.aload(0);
+        finish(site, "inside", here);
+    }
+
+    private static MethodHandleDesc handle(WovenMethod site) {
+        return MethodHandleDesc.ofMethod(
+                site.owner.info.isInterface()
+                        ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
+                        : DirectMethodHandleDesc.Kind.SPECIAL,
+                site.owner.desc,
+                site.method.methodName().stringValue(),
+                site.method.methodTypeSymbol());
+    }
+
+    private static void finish(WovenMethod site, String hook, Label here) {
+        Boxing.arguments(site.code, site.method.methodTypeSymbol());
+        leave(site, hook, here);
+    }
+
+    private static void leave(WovenMethod site, String hook, Label here) {
+        MethodTypeDesc type = site.method.methodTypeSymbol();
+        site.hook(hook);
+        Boxing.unbox(site.code, type.returnType());
+        site.code.return_(TypeKind.from(type.returnType())).labelBinding(here);
+    }
+}

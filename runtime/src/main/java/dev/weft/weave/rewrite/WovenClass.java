@@ -1,0 +1,83 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.weave.analysis.Polls;
+import dev.weft.weave.analysis.Purity;
+import dev.weft.weave.analysis.SharedRules;
+import dev.weft.weave.code.Listing;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.ClassInfo;
+import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
+import dev.weft.weave.hierarchy.Hierarchy;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of the class being woven. */
+final class WovenClass {
+    final Hierarchy hierarchy;
+    final Purity purity;
+    final ClassModel model;
+    final ClassInfo info;
+    final ClassDesc desc;
+    final boolean shared;
+    final boolean shareable;
+
+    /** Whether this is the topmost class of a shareable line, which gets the field for the {@link Identity}. */
+    final boolean root;
+
+    /** For an inner class of a shareable class: the fields that lead out to that object. Otherwise empty. */
+    final List<FieldInfo> pathToOuter;
+
+    final Map<MethodModel, Listing> listings = new LinkedHashMap<>();
+    final Set<String> recursive;
+    final LambdaSites lambdas = new LambdaSites(this);
+
+    /** Why this shared class must not be used, if so. */
+    final @Nullable String refusal;
+
+    WovenClass(Hierarchy hierarchy, ClassModel model) {
+        this.hierarchy = hierarchy;
+        this.purity = new Purity(hierarchy);
+        this.model = model;
+        this.info = hierarchy.info(model.thisClass().asInternalName());
+        this.desc = model.thisClass().asSymbol();
+        this.shared = hierarchy.isShared(info.name());
+        this.shareable = hierarchy.isShareable(info.name());
+        this.root = shareable && !info.isInterface() && !hierarchy.isWoven(superclass());
+        this.pathToOuter =
+                shareable || model.majorVersion() < ClassFile.JAVA_7_VERSION ? List.of() : pathToOuter(hierarchy, info);
+        for (MethodModel method : model.methods()) {
+            method.code().ifPresent(code -> listings.put(method, new Listing(code)));
+        }
+        this.recursive = Polls.recursive(listings);
+        this.refusal = shared ? SharedRules.refusal(hierarchy, model, listings) : null;
+    }
+
+    String superclass() {
+        return Objects.requireNonNullElse(info.superclass(), Names.OBJECT);
+    }
+
+    private static List<FieldInfo> pathToOuter(Hierarchy hierarchy, ClassInfo inner) {
+        for (FieldInfo field : inner.fields()) {
+            if (field.is(ClassFile.ACC_SYNTHETIC) && field.name().startsWith("this$")) {
+                String outer = Names.of(field.type());
+                if (hierarchy.isShareable(outer)) {
+                    return List.of(field);
+                }
+                List<FieldInfo> rest = pathToOuter(hierarchy, hierarchy.info(outer));
+                return rest.isEmpty()
+                        ? rest
+                        : Stream.concat(Stream.of(field), rest.stream()).toList();
+            }
+        }
+        return List.of();
+    }
+}

@@ -1,9 +1,9 @@
 package dev.weft.thread;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,10 @@ final class AppLocks {
     private int held;
     private @Nullable Set<Cell> pinned;
 
-    /** It travels with the head, so it is current only where that is. */
+    /**
+     * Pairs of an anchor and 0, and of an anchor and each object pinned there. It travels with the head, so it is current only
+     * where that is.
+     */
     private long[] anchors = Baggage.NONE;
 
     /** How many it holds on this member. */
@@ -64,10 +67,43 @@ final class AppLocks {
     }
 
     /** The head leaves this member, which is an anchor from now on exactly if a lock is held here. */
-    void updateAnchors(long self) {
-        if (held > 0 || anchors.length > 0) {
-            LongStream others = Arrays.stream(anchors).filter(anchor -> anchor != self);
-            anchors = (held > 0 ? LongStream.concat(others, LongStream.of(self)) : others).toArray();
+    void updateAnchors(long self, MonitorNames names) {
+        if (held == 0 && anchors.length == 0) {
+            return;
         }
+        LongArrayList pairs = new LongArrayList();
+        for (int i = 0; i < anchors.length; i += 2) {
+            if (anchors[i] != self) {
+                pairs.addElements(pairs.size(), anchors, i, 2);
+            }
+        }
+        if (held > 0) {
+            pairs.addAll(LongList.of(self, 0));
+            for (Cell cell : pinned == null ? Set.<Cell>of() : pinned) {
+                pairs.addAll(LongList.of(self, names.ofPrivateLocks(cell.ref)));
+            }
+        }
+        anchors = pairs.toLongArray();
+    }
+
+    LongList anchorMembers() {
+        LongList members = new LongArrayList(0);
+        for (int i = 0; i < anchors.length; i += 2) {
+            if (anchors[i + 1] == 0) {
+                members.add(anchors[i]);
+            }
+        }
+        return members;
+    }
+
+    /** The {@linkplain MonitorNames#ofPrivateLocks names} of the objects that the anchors' locks may be in. */
+    LongList anchoredObjects() {
+        LongList objects = new LongArrayList(0);
+        for (int i = 1; i < anchors.length; i += 2) {
+            if (anchors[i] != 0) {
+                objects.add(anchors[i]);
+            }
+        }
+        return objects;
     }
 }

@@ -15,7 +15,7 @@ import dev.weft.wire.Writable;
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param reports see {@link ReportTrail}
  * @param deps the unsaved records that the thread has seen
- * @param anchors incarnations on which the thread holds an application lock between calls
+ * @param anchors where the thread holds an application lock between calls; see {@link AppLocks}
  * @param context see {@link ThreadContext}
  */
 record Baggage(

@@ -40,7 +40,7 @@ final class DeadThread {
     final Echo echo;
     final LostMonitors lostMonitors;
 
-    /** The monitors that the thread held anywhere, as far as this member knows. */
+    /** The monitors and private locks that the thread held anywhere, as far as this member knows. */
     final List<Long> monitors;
 
     /** Shards whose next primaries must open no object until the thread is fenced. */
@@ -57,7 +57,8 @@ final class DeadThread {
     DeadThread(Strand strand, Death death, Echo.Cluster cluster) {
         this.strand = strand;
         this.death = death;
-        monitors = strand.footprint.monitors();
+        monitors = new ArrayList<>(strand.footprint.monitors());
+        monitors.addAll(strand.locks.anchoredObjects());
         List<Echo.Callee> callees = callees(strand);
         Outcall call = strand.calls.outcall;
         boolean entering = call != null && call.enters && call.reply != null;
@@ -65,6 +66,7 @@ final class DeadThread {
         echo.begin(strand.footprint, callees);
         lostMonitors = new LostMonitors(
                 cluster, strand.id, death.reason, strand.footprint, callees, strand.hasHead() && !entering);
+        strand.locks.anchorMembers().forEach(lostMonitors::alsoUses);
     }
 
     /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */

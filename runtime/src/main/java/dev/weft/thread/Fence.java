@@ -165,7 +165,10 @@ final class Fence implements Echo.Cluster {
 
     /** Only the head knows which anchors are current. */
     void checkAnchors(Strand strand) {
-        for (long anchor : strand.locks.anchors()) {
+        if (strand.locks.anchors().length == 0) {
+            return;
+        }
+        for (long anchor : strand.locks.anchorMembers()) {
             if (site.isGone(anchor)) {
                 kill(strand, site.view().describeGone(anchor));
             }
@@ -175,6 +178,11 @@ final class Fence implements Echo.Cluster {
     /** Whether some member lists a stuck thread that holds the object's monitor. */
     boolean isStuckIn(Ref ref) {
         return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.monitorNames.of(ref));
+    }
+
+    /** Whether some member lists a stuck thread that holds a private lock in the object. A new copy would have it free. */
+    boolean isLockedByStuck(Ref ref) {
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(site.monitorNames.ofPrivateLocks(ref));
     }
 
     /** The member's locks may have moved already, so its threads get no grace inside them. */

@@ -38,7 +38,7 @@ final class InterruptSender {
 
     /** An unacknowledged interrupt passes through these in order. */
     private enum Stage {
-        /** One copy has gone to the tracker. If that cannot place the head, it waits for a round that is cheap. */
+        /** One copy has gone out. If the tracker cannot place the head, it waits for a round that is cheap. */
         SENT,
         /** The tracker and the origin have been asked to pass a copy on, and the tracker to say where the head is. */
         SEARCHING,
@@ -79,10 +79,10 @@ final class InterruptSender {
     }
 
     /** The future completes once the interrupt is acknowledged. */
-    CompletableFuture<Void> send(Interrupt interrupt) {
+    CompletableFuture<Void> send(long first, Interrupt interrupt) {
         Sent sent = new Sent(interrupt, loop.nanoTime());
         unacknowledged.put(interrupt.number(), sent);
-        messenger.send(trackers.of(interrupt.thread()), Lane.URGENT, interrupt);
+        messenger.send(first, Lane.URGENT, interrupt);
         sent.nextStage = loop.schedule(policy.waitNanos(), () -> search(sent));
         return sent.done;
     }

@@ -88,7 +88,14 @@ final class Interrupts {
     CompletableFuture<Void> send(ThreadId thread, Deps deps) {
         Interrupt interrupt = new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
         boolean done = view.isFenced(thread.origin()) || raiseIfHere(interrupt);
-        return done ? CompletableFuture.completedFuture(null) : sender.send(interrupt);
+        if (done) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // An origin that has heard of the head saves the hop through the tracker.
+        long heardAt = deadlines.lastHeardAt(thread);
+        return heardAt == 0 || heardAt == self
+                ? sender.send(trackers.of(thread), interrupt)
+                : sender.send(heardAt, interrupt.on(Leg.TO_HEAD));
     }
 
     /**

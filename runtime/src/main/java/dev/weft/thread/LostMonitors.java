@@ -77,6 +77,11 @@ final class LostMonitors {
         reach = isOpen ? callees.getFirst().footprintSize() : runsHere ? footprint.size() : 0;
     }
 
+    /** The thread holds a private lock on the member, which the footprint does not show. */
+    void alsoUses(long member) {
+        addIfNew(used, member);
+    }
+
     private static void addIfNew(LongList members, long member) {
         if (!members.contains(member)) {
             members.add(member);

@@ -26,7 +26,12 @@ public final class MonitorNames {
         }
     }
 
-    /** Never 0. */
+    /** Stands for any of the application's own locks in the object. It is even, and so no monitor's name. */
+    long ofPrivateLocks(Ref ref) {
+        return of(ref) ^ 1;
+    }
+
+    /** Odd, and so never 0. */
     long of(Ref ref) {
         byte[] bytes = ref.bytes();
         long v0 = key0 ^ 0x736f6d6570736575L;

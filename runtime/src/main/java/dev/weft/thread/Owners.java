@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.model.Ref;
 import dev.weft.placement.ShardMap;
+import java.util.function.Predicate;
 
 /** Finds the member that can perform an operation. */
 final class Owners {
@@ -11,11 +12,14 @@ final class Owners {
     private final Site site;
     private final Cells cells;
     private final Loans loans;
+    private final Predicate<Ref> isLockedByStuck;
 
-    Owners(Site site, Cells cells, Loans loans) {
+    /** @param isLockedByStuck whether a dead thread that has not stopped holds a private lock in the object */
+    Owners(Site site, Cells cells, Loans loans, Predicate<Ref> isLockedByStuck) {
         this.site = site;
         this.cells = cells;
         this.loans = loans;
+        this.isLockedByStuck = isLockedByStuck;
     }
 
     /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
@@ -23,7 +27,7 @@ final class Owners {
         Strand strand = route.strand;
         route.owner = locate(route);
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
-            strand.kill(route.ref + " cannot be served: " + whyUnserved(route.shard));
+            strand.kill(route.ref + " cannot be served: " + whyUnserved(route));
             strand.checkAlive();
         }
         if (route.owner == 0) {
@@ -34,9 +38,11 @@ final class Owners {
         return route.owner != 0;
     }
 
-    private String whyUnserved(int shard) {
-        return site.view().hasUnclaimedLoans(shard) && !site.view().stuck().isEmpty()
-                ? "its shard lost a node, and stays closed until a dead thread has stopped; see `weft locks`"
+    private String whyUnserved(Route route) {
+        boolean shardIsKept = site.view().hasUnclaimedLoans(route.shard)
+                && !site.view().stuck().isEmpty();
+        return shardIsKept || isLockedByStuck.test(route.ref)
+                ? "it has lost its node, and stays closed until a dead thread has stopped; see `weft locks`"
                 : "its shard has no primary with enough intact copies";
     }
 
@@ -71,7 +77,8 @@ final class Owners {
         if (borrower != 0) {
             return unlessUseless(borrower);
         }
-        return site.view().hasUnclaimedLoans(route.shard) ? 0 : use(route, cells.open(route.ref, route.shard));
+        boolean closed = site.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
+        return closed ? 0 : use(route, cells.open(route.ref, route.shard));
     }
 
     private long unlessUseless(long member) {

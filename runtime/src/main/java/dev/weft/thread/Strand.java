@@ -170,7 +170,7 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     void headLeaves() {
         head = calls.outcall == null ? Head.BEHIND : Head.AHEAD;
         inherit();
-        locks.updateAnchors(site.self);
+        locks.updateAnchors(site.self, site.monitorNames);
     }
 
     void headArrives(Baggage baggage, boolean returning) {
@@ -595,11 +595,12 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
         }
         Death dead = death;
         // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is
-        // lost.
+        // lost, unless it ends first.
         return frame != null
                 || calls.outcall != null
                 || footprint.size() > 0
-                || (locks.anchors().length > 0 && (dead == null || !dead.thrown));
+                || (locks.anchors().length > 0
+                        && (dead == null || (!dead.thrown && thread != null && thread.isAlive())));
     }
 
     // Its death

@@ -108,7 +108,7 @@ final class Wiring implements Upcalls {
         Operations operations =
                 new Operations(site, app, strands, entries, frames, monitors, saves, undoing, shardOperations);
         Heads heads = new Heads(site, ledger, causality, notices, heartbeats, interrupts, fence);
-        Owners owners = new Owners(site, cells, loans);
+        Owners owners = new Owners(site, cells, loans, fence::isLockedByStuck);
         incoming = new IncomingCalls(site, app, strands, owners, heads, pieces, operations, joins, queueReports);
         calls = new Calls(site, app, owners, heads, pieces, frames, operations, incoming);
         taskCalls = new TaskCalls(calls);

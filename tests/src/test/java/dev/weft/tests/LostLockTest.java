@@ -70,8 +70,15 @@ class LostLockTest {
         return Weft.get(Gate.class, UUID.randomUUID().toString());
     }
 
+    private static Gate gateOn(String node) {
+        return Stream.generate(LostLockTest::fresh)
+                .filter(gate -> gate.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
     @Test
-    void aBlockedHolderFailsAndIsNotInterrupted() throws Exception {
+    void aBlockedHolderFailsAndIsNotInterruptedAndAStuckOneKeepsItsObjectClosed() throws Exception {
         LogicalThread<?> idler = Weft.start(() -> new Semaphore(0).tryAcquire(1, TimeUnit.HOURS));
         List<Callable<?>> ways = List.of(
                 () -> {
@@ -85,17 +92,24 @@ class LostLockTest {
         CountDownLatch holding = new CountDownLatch(ways.size());
         List<FutureTask<?>> holders = ways.stream()
                 .<FutureTask<?>>map(way -> new FutureTask<>(() -> {
-                    Stream.generate(LostLockTest::fresh)
-                            .filter(gate -> gate.node().equals(node))
-                            .findFirst()
-                            .orElseThrow()
-                            .hold();
+                    gateOn(node).hold();
                     holding.countDown();
                     return way.call();
                 }))
                 .toList();
         holders.forEach(Thread.ofPlatform().daemon()::start);
         holding.await();
+        Gate kept = gateOn(node);
+        Semaphore library = new Semaphore(0);
+        LogicalThread<?> stuck = Weft.start(() -> {
+            kept.hold();
+            library.acquireUninterruptibly();
+            return null;
+        });
+        while (!library.hasQueuedThreads()) {
+            Thread.sleep(5);
+        }
+        Gate other = gateOn(node);
 
         Faults.kill(node);
 
@@ -103,6 +117,11 @@ class LostLockTest {
             assertThatThrownBy(() -> holder.get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS))
                     .hasCauseInstanceOf(ThreadFailedError.class);
         }
+        assertThatThrownBy(() -> stuck.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(retrying(other::isFree)).isTrue();
+        assertThatThrownBy(kept::isFree).isInstanceOf(ThreadFailedError.class).hasMessageContaining("stays closed");
+        library.release();
+        assertThat(retrying(kept::isFree)).isTrue();
         idler.interrupt();
         Faults.start(node);
         Faults.awaitReady();

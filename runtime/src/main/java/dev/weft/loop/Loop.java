@@ -83,7 +83,7 @@ public interface Loop {
         void cancel();
     }
 
-    /** Brackets each stretch that a virtual thread spends on a carrier. Called on the carrier, without the lock. */
+    /** Brackets each stretch that a virtual thread spends on a carrier. Called on the carrier, without the lock, which it may take. */
     interface Gate {
         /** False sends the thread to the back of the queue without running it. */
         boolean tryMount();

@@ -377,7 +377,7 @@ final class Cell extends Monitor {
                     frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
         }
         frames.deactivate(strand);
-        if (frames.active == null) {
+        if (!frames.hasActive()) {
             lent = Deps.NONE;
         }
     }

@@ -349,6 +349,11 @@ public final class Frame {
                 || (group != null && group.state != TaskGroup.State.RELEASED);
     }
 
+    /** Whether a save or a new holder may pass over it, for as long as its thread does not run. Under the lock. */
+    boolean hasNothingToSave() {
+        return (paused || touched() == 0) && !isUnsettled() && !isInHold();
+    }
+
     /** Whether it is a task's, whose hold has been undone. */
     boolean isUndone() {
         return group != null && group.state == TaskGroup.State.UNDONE;

@@ -14,9 +14,16 @@ final class FrameSet {
     @Nullable
     Frame first;
 
-    /** A strand that may be running code in the object. The others follow through {@link Strand#nextActive}. */
+    /**
+     * A strand that may be running code in the object, or has stopped there with changes. The others follow through
+     * {@link Strand#nextActive}. Invariant: no strand is among them merely because it waits, for a monitor, a carrier or
+     * anything else. So the cost of a save or a hand-over never grows with a queue.
+     */
     @Nullable
     Strand active;
+
+    /** How many strands are active in the object but {@linkplain #suspend left out} of that list. */
+    private int suspended;
 
     /** Null until a frame is {@link #list listed}. */
     private @Nullable LinkedHashSet<Frame> listed;
@@ -67,7 +74,28 @@ final class FrameSet {
         active = strand;
     }
 
+    /** The active strand has left its carrier with nothing to save, and can change nothing until it is {@link #resume}d. */
+    void suspend(Strand strand) {
+        deactivate(strand);
+        strand.suspended = true;
+        suspended++;
+    }
+
+    void resume(Strand strand) {
+        deactivate(strand);
+        activate(strand);
+    }
+
+    boolean hasActive() {
+        return active != null || suspended > 0;
+    }
+
     void deactivate(Strand strand) {
+        if (strand.suspended) {
+            strand.suspended = false;
+            suspended--;
+            return;
+        }
         if (strand.previousActive == null) {
             active = strand.nextActive;
         } else {

@@ -116,6 +116,9 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Nullable
     Strand previousActive;
 
+    /** It is active, but off its carrier and out of that list; see {@link FrameSet#suspend}. */
+    boolean suspended;
+
     volatile boolean mounted;
 
     /** Its thread waits in {@link #keepOut}. */
@@ -562,18 +565,27 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
 
     @Override
     public boolean tryMount() {
+        if (suspended) {
+            if (mustKeepOut()) {
+                return false;
+            }
+            try (var _ = site.loop.lock()) {
+                Objects.requireNonNull(activeIn).frames.resume(this);
+            }
+        }
         // Publish, then look: the freezer does the same in the other order, so one of the two sees the other.
         mounted = true;
         if (mustKeepOut()) {
-            mounted = false;
+            unmounted();
             return false;
         }
         return true;
     }
 
+    /** A saver that yields would otherwise keep its object frozen for a whole trip through the ready queue. */
     @Override
     public boolean isUrgent() {
-        return monitors.contended > 0;
+        return monitors.contended > 0 || snapshots > 0;
     }
 
     @Override
@@ -586,6 +598,14 @@ final class Strand implements Loop.Gate, SocketWaits.Waiter, Site.Sleeper {
     @Override
     public void unmounted() {
         mounted = false;
+        Cell cell = activeIn;
+        if (cell != null) {
+            try (var _ = site.loop.lock()) {
+                if (cell.saver != this && Objects.requireNonNull(frame).hasNothingToSave()) {
+                    cell.frames.suspend(this);
+                }
+            }
+        }
     }
 
     /** Whether this member may still run code of the thread that is inside a shared call or monitor. */

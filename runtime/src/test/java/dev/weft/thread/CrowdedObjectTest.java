@@ -1,0 +1,95 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.COUNTER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.thread.LoneNode.Counter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each save and each hand-over of the monitor looks at an object's unsettled frames, so a crowd must not be among them. */
+@Timeout(60)
+class CrowdedObjectTest {
+    private static final int CROWD = 500;
+
+    @Test
+    void callsThatWaitInTheirOwnCodeAreLookedAtOnlyIfTheyHaveChangedSomething() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> go = new CompletableFuture<>();
+            CountDownLatch inside = new CountDownLatch(CROWD);
+            AtomicInteger arrivals = new AtomicInteger();
+            node.method = frame -> {
+                if (arrivals.getAndIncrement() == 0) {
+                    frame.written |= 1;
+                    ((Counter) frame.body()).value = 7;
+                }
+                inside.countDown();
+                go.join();
+                return ((Counter) frame.body()).value;
+            };
+            List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();
+            inside.await();
+
+            awaitCount(node, cell -> cell.frames.unsettled().size(), 1);
+            node.underLock(wiring -> assertThat(cell(wiring).frames.unsettled().getFirst().written)
+                    .isEqualTo(1));
+
+            go.complete(true);
+            for (Outcome call : calls) {
+                assertThat(ended(call).value()).isEqualTo((byte) 7);
+            }
+            assertThat(node.written()).isEqualTo((byte) 7);
+        }
+    }
+
+    @Test
+    void callsThatArriveWhileTheObjectIsFrozenAreNotLookedAtAndDoNotRun() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> go = new CompletableFuture<>();
+            AtomicInteger ran = new AtomicInteger();
+            node.method = _ -> {
+                ran.incrementAndGet();
+                go.join();
+                return 0;
+            };
+            Outcome first = node.call();
+            while (ran.get() == 0) {
+                node.awaitTicks(1);
+            }
+            node.underLock(wiring -> cell(wiring).frozenBy = wiring.strands.get(first.thread()));
+
+            List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();
+            awaitCount(node, cell -> cell.frames.all().size(), 1 + CROWD);
+            awaitCount(node, cell -> cell.frames.unsettled().size(), 0);
+            assertThat(ran).hasValue(1);
+
+            node.underLock(wiring -> Snapshots.thaw(cell(wiring)));
+            go.complete(true);
+            for (Outcome call : calls) {
+                assertThat(ended(call).thrown()).isNull();
+            }
+        }
+    }
+
+    private static Cell cell(Wiring wiring) {
+        return Objects.requireNonNull(wiring.cells.get(COUNTER));
+    }
+
+    /** The last threads may still be on their way off their carriers. */
+    private static void awaitCount(LoneNode node, ToIntFunction<Cell> count, int expected) {
+        AtomicInteger found = new AtomicInteger(-1);
+        for (int ticks = 0; ticks < 200 && found.get() != expected; ticks++) {
+            node.awaitTicks(1);
+            node.underLock(wiring -> found.set(count.applyAsInt(cell(wiring))));
+        }
+        assertThat(found).hasValue(expected);
+    }
+}

@@ -82,7 +82,7 @@ public final class Frame {
     volatile @Nullable Update update;
 
     /** Whether a saver has ever waited for an update of its to end. */
-    volatile boolean updateAwaited;
+    private volatile boolean updateAwaited;
 
     /** The hold that the frame was started for, if it is a task's. */
     @Nullable
@@ -277,6 +277,11 @@ public final class Frame {
         if (!completed && isDead()) {
             strand.upcalls.updateBrokenOff(this, ended);
         }
+    }
+
+    /** From now on the end of an update wakes the savers that wait for it. */
+    void markUpdateAwaited() {
+        updateAwaited = true;
     }
 
     /** Under the lock: its thread queues for a monitor, perhaps one of a saver that waits for it. */

@@ -3,12 +3,11 @@ package dev.weft.thread;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Return;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes in the calls and returns of other members, and runs each call on its thread's one Java thread here. */
+/** Runs each call that {@link Arrivals} has taken in, on its thread's one Java thread here, and sends the reply. */
 final class IncomingCalls {
     /** A call from another member. It is the step that finds the object, and then the one that sends the reply. */
     private final class Incoming extends Route implements BooleanSupplier {
@@ -35,7 +34,6 @@ final class IncomingCalls {
         }
     }
 
-    private final Site site;
     private final Application app;
     private final Strands strands;
     private final Owners owners;
@@ -46,7 +44,6 @@ final class IncomingCalls {
     private final QueueReports queueReports;
 
     IncomingCalls(
-            Site site,
             Application app,
             Strands strands,
             Owners owners,
@@ -55,7 +52,6 @@ final class IncomingCalls {
             Operations operations,
             Joins joins,
             QueueReports queueReports) {
-        this.site = site;
         this.app = app;
         this.strands = strands;
         this.owners = owners;
@@ -66,41 +62,8 @@ final class IncomingCalls {
         this.queueReports = queueReports;
     }
 
-    void returned(long from, Return message) {
-        pieces.headArrived(message.thread());
-        Strand strand = strands.get(message.thread());
-        if (strand == null
-                || strand.death != null
-                || strand.calls.outcall == null
-                || strand.calls.outcall.target != from) {
-            return;
-        }
-        strand.calls.outcall.answer(message.reply());
-        if (strand.monitors.held != null) {
-            site.willUse(strand.monitors.held.ref); // its release probably comes next
-        }
-        heads.arrive(strand, message.baggage(), true);
-    }
-
-    void called(long from, Call call) {
-        pieces.headArrived(call.thread());
-        Strand known = strands.get(call.thread());
-        if ((known != null && known.death != null) || heads.hasLostMember(call.footprint())) {
-            return; // the caller will hear of the same death or eviction
-        }
-        Strand strand = known != null ? known : strands.create(call.thread(), call.footprint());
-        strand.receive(from, call);
-        site.willUse(call.ref());
-
-        Thread fresh = strand.thread == null ? strands.newThread(strand, () -> visit(strand)) : null;
-        heads.arrive(strand, call.baggage(), false);
-        if (fresh != null) {
-            fresh.start();
-        }
-    }
-
     /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
-    private void visit(Strand strand) {
+    void visit(Strand strand) {
         try {
             while (serve(strand)) {
                 strand.await(() -> strand.calls.incoming != null);
@@ -111,7 +74,7 @@ final class IncomingCalls {
     }
 
     private void abandon(Strand strand) {
-        try (var _ = site.loop.lock()) {
+        try (var _ = strand.site.loop.lock()) {
             strand.calls.clearIncoming();
             strand.detachThread();
         }
@@ -164,7 +127,7 @@ final class IncomingCalls {
     }
 
     private boolean headLeft(Strand strand) {
-        strand.footprint.leave(site.self, strand.calls.outcall == null ? 0 : strand.calls.outcall.footprint);
+        strand.footprint.leave(strand.site.self, strand.calls.outcall == null ? 0 : strand.calls.outcall.footprint);
         if (strand.calls.outcall != null) {
             return true;
         }

@@ -109,7 +109,7 @@ final class Updates {
     static void await(Strand saver, Frame frame) {
         Update update = frame.update;
         if (update != null) {
-            frame.updateAwaited = true;
+            frame.markUpdateAwaited();
             Barrier.fenceAllThreads(); // the frame ends its update with no fence
             saver.await(() -> update != frame.update || needs(frame, saver) || frame.cell.sleep(saver));
         }

@@ -20,7 +20,7 @@ final class Visits {
     /** An operation that goes on with this runs here. With anything else, it has left or is about to. */
     private static final String RUN = Operations.class.getName() + ".run";
 
-    private static final String INVOKE = Operations.class.getName() + ".invoke";
+    private static final String INVOKE = Invocations.class.getName() + ".invoke";
 
     /** Each of these runs in a frame of its own. */
     private static final Set<String> ENTRIES = Set.of(

@@ -60,7 +60,7 @@ final class Wiring implements Upcalls {
     private final Repairs repairs;
     private final Failovers failovers;
     private final Pieces pieces;
-    private final IncomingCalls incoming;
+    private final Arrivals arrivals;
     private boolean ticking;
 
     Wiring(Site site, Application app, TimerClock clock, BiFunction<Strand, Runnable, Thread> javaThreads) {
@@ -105,11 +105,14 @@ final class Wiring implements Upcalls {
                 new ShardOperations(site, app, cells, loans, exports, writer, this::wakeUpAdded);
         Frames frames = new Frames(app, cells, loans, unlocked, rollbacks, meters);
         Entries entries = new Entries(causality, monitors, unlocked, new BodyMaker(site, app, saves, frames));
+        Invocations invocations = new Invocations(app, entries, frames, monitors, saves, strands, undoing);
         Operations operations =
-                new Operations(site, app, strands, entries, frames, monitors, saves, undoing, shardOperations);
+                new Operations(invocations, new Deletions(monitors, saves), entries, frames, monitors, shardOperations);
         Heads heads = new Heads(site, ledger, causality, notices, heartbeats, interrupts, fence);
         Owners owners = new Owners(site, cells, loans, fence::isLockedByStuck);
-        incoming = new IncomingCalls(site, app, strands, owners, heads, pieces, operations, joins, queueReports);
+        IncomingCalls incoming =
+                new IncomingCalls(app, strands, owners, heads, pieces, operations, joins, queueReports);
+        arrivals = new Arrivals(site, strands, heads, pieces, incoming);
         calls = new Calls(site, app, owners, heads, pieces, frames, operations, incoming);
         taskCalls = new TaskCalls(calls);
         taskFrames = new TaskFrames(cells, loans, unlocked, entries, frames);
@@ -145,8 +148,8 @@ final class Wiring implements Upcalls {
     void receive(long from, Message message) {
         keepTicking();
         switch (message) {
-            case Call call -> incoming.called(from, call);
-            case Return returned -> incoming.returned(from, returned);
+            case Call call -> arrivals.called(from, call);
+            case Return returned -> arrivals.returned(from, returned);
             case Message.Piece piece -> pieces.receive(from, piece);
             case Message.PieceTaken _ -> pieces.taken(from);
             case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);

@@ -64,14 +64,14 @@ class CrowdedObjectTest {
             while (ran.get() == 0) {
                 node.awaitTicks(1);
             }
-            node.underLock(wiring -> cell(wiring).frozenBy = wiring.strands.get(first.thread()));
+            node.underLock(wiring -> Snapshots.claim(wiring.strands.get(first.thread()), cell(wiring)));
 
             List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();
             awaitCount(node, cell -> cell.frames.all().size(), 1 + CROWD);
             awaitCount(node, cell -> cell.frames.unsettled().size(), 0);
             assertThat(ran).hasValue(1);
 
-            node.underLock(wiring -> Snapshots.thaw(cell(wiring)));
+            node.underLock(wiring -> Snapshots.finish(cell(wiring)));
             go.complete(true);
             for (Outcome call : calls) {
                 assertThat(ended(call).thrown()).isNull();

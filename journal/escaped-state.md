@@ -40,9 +40,10 @@ The safety argument is at the top of `objects.barrier.Parts`.
 ## Details that took a second try
 
 - **One look is not enough.** A worker can pass the barrier on a new object, and store after the owner has claimed and
-  saved it. So a look that finds nothing is repeated after the change, behind a fence. The two flags that switch the
-  barrier on for a process and for a class are plain reads, so that compiled loops stay fast. That leaves open a store
-  which races, within nanoseconds, with the first claim ever of its class.
+  saved it. So a look that finds nothing is repeated after the change, behind a fence. The flags that switch the
+  barrier on for a process and for a class were plain reads in both looks, which the compiler may merge, so a store could race unseen with the
+  first claim of its class. The second look now begins with a volatile read, and that first claim has every thread pass a fence. The read cost
+  nothing that `WeavingBenchmark` shows. A switch point would have recompiled all woven code for each new class.
 - **Claiming at saves alone was wrong.** A part that a holder had just attached had no claim, so a stranger changed it
   unseen, and the undoing lost that write. Now a value is claimed before it is stored. A map's new entries, which the JDK
   makes, are claimed when an outsider asks for them.
@@ -58,6 +59,12 @@ The safety argument is at the top of `objects.barrier.Parts`.
   getter's store also passes if the field has `@LazyInit`, or is the hash of a class with `equals`: both promise a result that can be
   made again. The annotation alone is not enough, since Guava's futures put it on fields that their constructors set.
 
+- **A view that a getter keeps** is no change if its only fields are final and lead to its owner. The value shows that, where the
+  method's shape cannot. Guava's `HashBiMap.inverse()` still counted: the view's constructor calls a woven superclass's, which we took to leak `this`.
+- **The JDK also writes through what it keeps.** A `DatagramPacket` and a `Formatter` now count as views. Output buffers and the output
+  arrays of ciphers and digests had passed for input. Images keep arrays too deep to follow, so any call on one counts as an unknown change.
+- **A class named `…Logger`** could keep a counter in a shared class's static. Loggers are now known by their libraries' types.
+
 ## Cost
 
 `WeavingBenchmark` with the barrier on, as woven time over plain, on a loaded machine:
@@ -68,6 +75,18 @@ The safety argument is at the top of `objects.barrier.Parts`.
 | A target that cannot vary is looked at outside its loop; no look-up for an object without a hash | 1.9 | 3.2 |
 | That test of the header inlined in the hook | 1.5 | 2.1 |
 | The same without the fence, which was not kept | 1.4 | 1.8 |
+
+On a node, Dijkstra had come to take 1.6 times as long as unwoven. Each step of its priority queue paid a thread-local look-up and two
+volatile stores, for the snapshot's sake, and once a class was claimed each store paid a fence. Those stores are now ordered without a fence, and an
+array or collection that only a local variable leads to gets no hooks (`PrivateLocals`). The two were measured together, best of 60 on a loaded machine:
+
+| ms | unwoven | before the barrier | with it | now |
+| --- | --- | --- | --- | --- |
+| nothing claimed | 55 | 59 | 68 | 63 |
+| its classes claimed | 55 | 58 | 87 | 58 |
+
+What is left is the fence at stores into fields' arrays and collections, and about 0.4 µs for each new object that is attached to a claimed state.
+Moving that fence to the claimer, as for a class's first claim, would stop every thread at nearly every save.
 
 `bin/bench-operations static-graph`, one run on a quiet 32-core machine, in calls a second:
 

@@ -52,6 +52,28 @@ Running a holder's parallel stream sequentially would have been safe at no cost 
 for every element makes a read-only stream pay several lock operations each. So a stream's functions only carry their giver, and enter
 a frame at their first change. Wrapping the stream's spliterator would have cost less still, but comparators, combiners and stages after a sort run outside it.
 
+### A worker that serves strangers
+
+At first a thread that a holder started was its task in all that it did, and only work that came as a future or through the JDK's executors
+left the hold. A bare lambda in a worker's queue was undone after its sender had seen it end. Three holds were torn in the other
+direction. All four came from knowing tasks one hand-over at a time, with "the hold's" as the default.
+
+| option | why not |
+| --- | --- |
+| A task saves whole before it signals anything | Complete, and the least code. But a latch or a log line in a task would tear each hold |
+| Fail, or save for, whoever hears from a task | A thread that only watches the task looks just like one that asked it |
+| A task leaves the hold at its first lock or volatile read | Loggers and caches take them |
+| Each lambda captures its maker's hold | It changes the shape of saved lambdas, and costs every holder for each one |
+| Mark each function when it is stored in the heap | A weak table entry for each, in every process |
+| Leave the hold for good at the first unknown function | A library's or the state's own pure functions would tear holds |
+| **Check a closure where it is called, and run an unknown one outside the hold** | Chosen: a wrong answer matters only if that closure writes, and then only keeps too much |
+
+Data is another matter. A worker that reads a request from a volatile field and sets `done` is, instruction for instruction, a task that reads
+a setting and reports progress, and the rule says that one is undone. So only consuming a job counts: from a queue, a mailbox or a server's socket. It counts only in the application's own code, since
+Jackson's buffer pool and connection pools are concurrent queues too. A queue that the holder made and alone fills keeps its workers in the hold.
+
+`HoldersTasksTest` has 16 ways for a stranger's work to arrive, and 10 for the hold's own.
+
 ## What it costs
 
 One run each on a machine that was heavily loaded, so only the orders of magnitude count. The large object has 300,000 entries, and its holder has changed one.
@@ -59,10 +81,19 @@ One run each on a machine that was heavily loaded, so only the orders of magnitu
 | | merging | the rule |
 | --- | --- | --- |
 | a parallel stream of 2,000 stores under the monitor | 660 ms | 23 ms |
-| a parallel sum over 100,000 parts | 45 ms | 150 ms |
 | `hits++` beside the large object's holder | 2.0 s | 0.3 s |
 | adding to a small queue there | 2.5 s | 1.4 s; 4.1 s before it compared only the fields that the call had used |
 | a `toString` there | 0.5 s | 0.4 s |
+
+Parallel streams were slow at first. These are medians of 30 calls (10 for the range) on one node with 4 cores of a loaded machine, in ms:
+
+| | plain Java | merging | reflective proxies | generated wrappers, and a walk only after a change | pure lambdas unwrapped too |
+| --- | --- | --- | --- | --- | --- |
+| a sum over 100,000 parts | 0.13 | 7.3 | 19 | 2.6 | 1.0 |
+| its first call | 15 | 95 | 264 | 265 | 215 |
+| arithmetic over a range of 20 million | 8.3 | 13 | 322 | 131 | 9.6 |
+
+The first call claims every part. Sparing it that would let a function that was attached before the stream turned parallel change parts unseen.
 
 Patching a number into the saved bytes would make the counter's save cheap, and was not built.
 

@@ -2,8 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.loop.SpinLock;
 import java.lang.foreign.Arena;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /**
  * The write barrier's switches. Woven code skips the barrier while it is <em>off</em>. A thread that is <em>armed</em> must
@@ -18,17 +16,12 @@ public final class Barrier {
 
     private static final int[] COUNTS = new int[Long.SIZE];
     private static final SpinLock LOCK = new SpinLock();
-    private static final VarHandle ON;
-
-    static {
-        try {
-            ON = MethodHandles.lookup().findStaticVarHandle(Barrier.class, "on", boolean.class);
-        } catch (ReflectiveOperationException e) {
-            throw new ExceptionInInitializerError(e);
-        }
-    }
 
     private static boolean on;
+
+    /** The same. A VarHandle could read one field both ways, but is slow until the code is optimised. */
+    private static volatile boolean onNow;
+
     private static boolean staysOn;
 
     private Barrier() {}
@@ -40,7 +33,7 @@ public final class Barrier {
 
     /** After a change. The compiler can neither reuse an earlier read for this one, nor for the reads that follow. */
     public static boolean isOnNow() {
-        return (boolean) ON.getAcquire();
+        return onNow;
     }
 
     /** For good. */
@@ -48,6 +41,7 @@ public final class Barrier {
         try (var _ = LOCK.lock()) {
             staysOn = true;
             on = true;
+            onNow = true;
         }
     }
 
@@ -77,6 +71,7 @@ public final class Barrier {
             COUNTS[slot] += change;
             armed = COUNTS[slot] == 0 ? armed & ~(1L << slot) : armed | (1L << slot);
             on = staysOn || armed != 0;
+            onNow = on;
         }
     }
 

@@ -12,6 +12,9 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -63,6 +66,7 @@ class HoldersTasksTest {
         final CompletableFuture<String> future = new CompletableFuture<>();
         volatile Thread helper;
         volatile Object mailbox;
+        List<String> batch = new ArrayList<>();
 
         static Room of(Desk desk) {
             return ALL.computeIfAbsent(Weft.keyOf(desk), _ -> new Room());
@@ -75,6 +79,22 @@ class HoldersTasksTest {
             return mailbox;
         }
 
+        String takeMail() {
+            awaitMail();
+            Object mail = mailbox;
+            mailbox = null;
+            return (String) mail;
+        }
+
+        synchronized List<String> takeBatch() throws InterruptedException {
+            while (batch.isEmpty()) {
+                wait();
+            }
+            List<String> taken = batch;
+            batch = new ArrayList<>();
+            return taken;
+        }
+
         synchronized String takePlain() throws InterruptedException {
             while (plain.isEmpty()) {
                 wait();
@@ -84,6 +104,7 @@ class HoldersTasksTest {
 
         synchronized void putPlain(String entry) {
             plain.add(entry);
+            batch.add(entry);
             notifyAll();
         }
     }
@@ -101,6 +122,9 @@ class HoldersTasksTest {
         DATA_IN_A_QUEUE,
         DATA_IN_THE_HOLDERS_QUEUE,
         DATA_UNDER_A_LOCK,
+        DATA_IN_A_MAILBOX,
+        DATA_IN_A_BATCH,
+        DATA_FROM_A_SOCKET,
         STAGE_OF_A_FUTURE,
         STEP_OF_A_STREAM
     }
@@ -217,6 +241,15 @@ class HoldersTasksTest {
                 case DATA_IN_A_QUEUE -> desk.add(room.entries.take());
                 case DATA_IN_THE_HOLDERS_QUEUE -> desk.add(own.take());
                 case DATA_UNDER_A_LOCK -> desk.add(room.takePlain());
+                case DATA_IN_A_MAILBOX -> desk.add(room.takeMail());
+                case DATA_IN_A_BATCH -> room.takeBatch().forEach(desk::add);
+                case DATA_FROM_A_SOCKET -> {
+                    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                        room.mailbox = server.getLocalPort();
+                        server.accept().close();
+                        desk.add("asked");
+                    }
+                }
                 case STAGE_OF_A_FUTURE -> {
                     room.awaitMail();
                     desk.apply(inside -> Room.of(inside).future.complete("asked"));
@@ -267,7 +300,9 @@ class HoldersTasksTest {
                 };
             case DATA_IN_A_QUEUE -> room.entries.add("asked");
             case DATA_IN_THE_HOLDERS_QUEUE -> ((Queue<String>) room.mailbox).add("asked");
-            case DATA_UNDER_A_LOCK -> room.putPlain("asked");
+            case DATA_UNDER_A_LOCK, DATA_IN_A_BATCH -> room.putPlain("asked");
+            case DATA_IN_A_MAILBOX -> room.mailbox = "asked";
+            case DATA_FROM_A_SOCKET -> new Socket(InetAddress.getLoopbackAddress(), (int) room.awaitMail()).close();
             case STAGE_OF_A_FUTURE -> {
                 var _ = room.future.thenAccept(desk::add);
                 room.mailbox = "";

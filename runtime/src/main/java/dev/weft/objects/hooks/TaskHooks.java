@@ -81,10 +81,10 @@ public final class TaskHooks {
         Workers.madeQueue(queue);
     }
 
-    /** After a call that may have taken a job from the source. */
-    public static void took(@Nullable Object job, Object source, boolean underLock) {
+    /** After code may have taken a job from the source. Unless it says that others can fill that, its class tells. */
+    public static void took(@Nullable Object job, Object source, boolean isShared) {
         if (TaskGroup.anyOpen() && job != null) {
-            Workers.took(job, source, underLock);
+            Workers.took(job, source, isShared);
         }
     }
 

@@ -88,9 +88,9 @@ public final class Workers {
     }
 
     /** A job in a part is no loss, since an undoing puts it back. */
-    public static void took(Object job, Object source, boolean underLock) {
+    public static void took(Object job, Object source, boolean isShared) {
         TaskRun run = TaskRun.current();
-        if (!run.mayServe() || !(underLock || JdkTypes.isConcurrent(source.getClass()))) {
+        if (!run.mayServe() || !(isShared || JdkTypes.isConcurrent(source.getClass()))) {
             return;
         }
         Long holder = OWN_QUEUES.get(source);

@@ -23,7 +23,6 @@ import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -48,7 +47,7 @@ public final class PrivateLocals {
     private final Operands operands;
 
     /** For each value that is loaded from such a variable, the end of its stretch. */
-    private final Map<Operands.Value, Integer> privateUntil = new IdentityHashMap<>();
+    private final IdentityHashMap<Operands.Value, Integer> privateUntil = new IdentityHashMap<>();
 
     public PrivateLocals(Listing listing, Operands operands) {
         this.listing = listing;

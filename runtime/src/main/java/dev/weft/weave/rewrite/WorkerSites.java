@@ -5,6 +5,7 @@ import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -15,10 +16,12 @@ import java.lang.classfile.instruction.StackInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Weaves the places where a holder's task may come by another thread's work, for {@code objects.task.Workers}: where a closure is
- * made, where one is called, and where a job is taken from a queue.
+ * made, where one is called, and where a job is taken from a queue, a mailbox or a server's socket.
  */
 final class WorkerSites {
     private static final Pattern FUNCTION =
@@ -30,8 +33,10 @@ final class WorkerSites {
 
     private final WovenMethod site;
 
-    /** The local that has the receiver of the call in hand, or -1. */
+    /** The local that has what the instruction in hand takes a job from, or -1. */
     private int receiver = -1;
+
+    private @Nullable Boolean locks;
 
     WorkerSites(WovenMethod site) {
         this.site = site;
@@ -75,6 +80,10 @@ final class WorkerSites {
     }
 
     void before(int index) {
+        if (site.listing.at(index) instanceof FieldInstruction read && emptiesMailbox(read)) {
+            receiver = site.newLocal(TypeKind.REFERENCE);
+            (read.opcode() == Opcode.GETFIELD ? site.code.dup() : site.code.loadConstant("")).astore(receiver);
+        }
         if (site.isNamed(Names.INITIALISER) || !(site.listing.at(index) instanceof InvokeInstruction call)) {
             return;
         }
@@ -114,18 +123,47 @@ final class WorkerSites {
             when call.name().equalsString(Names.CONSTRUCTOR) && isNoted(index, call) ->
                 site.hook(isQueue(call) ? "madeQueue" : "made");
             case InvokeInstruction call
-            when receiver >= 0 -> {
-                if (call.typeSymbol().returnType().isPrimitive()) {
-                    site.code.aload(receiver);
-                } else {
-                    site.code.dup();
-                }
-                site.code.aload(receiver).loadConstant(locks() ? 1 : 0);
-                site.hook("took");
-                receiver = -1;
-            }
+            when receiver >= 0 -> took(!call.typeSymbol().returnType().isPrimitive(), receivesRequest(call) || locks());
+            case FieldInstruction _ when receiver >= 0 -> took(true, true);
             case null, default -> {}
         }
+    }
+
+    private void took(boolean jobIsOnStack, boolean isShared) {
+        (jobIsOnStack ? site.code.dup() : site.code.aload(receiver))
+                .aload(receiver)
+                .loadConstant(isShared ? 1 : 0);
+        site.hook("took");
+        receiver = -1;
+    }
+
+    /** Whether it reads a field that other threads can fill, and the method leaves null or another collection there. */
+    private boolean emptiesMailbox(FieldInstruction read) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        if ((read.opcode() != Opcode.GETFIELD && read.opcode() != Opcode.GETSTATIC)
+                || !read.typeSymbol().isClassOrInterface()
+                || site.isNamed(Names.INITIALISER)
+                || !isApplications()) {
+            return false;
+        }
+        FieldInfo field =
+                hierarchy.field(read.owner().asInternalName(), read.name().stringValue());
+        if (field == null || field.is(ClassFile.ACC_FINAL) || (field.isState() && hierarchy.isShared(field.owner()))) {
+            return false;
+        }
+        return (field.is(ClassFile.ACC_VOLATILE) || locks())
+                && IntStream.range(0, site.listing.size())
+                        .anyMatch(i -> site.listing.at(i) instanceof FieldInstruction write
+                                && (write.opcode() == Opcode.PUTFIELD || write.opcode() == Opcode.PUTSTATIC)
+                                && write.name().equals(read.name())
+                                && (site.listing.at(site.listing.previous(i)) instanceof Instruction value
+                                                && value.opcode() == Opcode.ACONST_NULL
+                                        || hierarchy.isSubtype(Names.of(field.type()), "java/util/Collection")));
+    }
+
+    private static boolean receivesRequest(InvokeInstruction call) {
+        return call.name().stringValue().matches("accept|receive")
+                && call.owner().asInternalName().matches("java/(net|nio/channels)/\\w*(Socket|Channel)");
     }
 
     /** Whether it makes a lambda, and does not just give it to a method of the JDK's that calls it at once. */
@@ -162,6 +200,9 @@ final class WorkerSites {
     private boolean takes(int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
+        if (receivesRequest(call)) {
+            return call.opcode() != Opcode.INVOKESPECIAL && isApplications();
+        }
         boolean givesJob = name.equals("drainTo")
                 || !(call.typeSymbol().returnType().isPrimitive()
                         || (site.listing.at(site.listing.next(index)) instanceof StackInstruction next
@@ -180,6 +221,13 @@ final class WorkerSites {
 
     /** Whether the method takes a lock that is no shared object's monitor, as a hand-made queue does. */
     private boolean locks() {
+        if (locks == null) {
+            locks = takesLock();
+        }
+        return locks;
+    }
+
+    private boolean takesLock() {
         return (site.is(ClassFile.ACC_SYNCHRONIZED) && !site.owner.shared)
                 || site.listing.elements.stream()
                         .anyMatch(element -> element instanceof MonitorInstruction

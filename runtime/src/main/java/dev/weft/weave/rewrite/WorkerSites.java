@@ -156,8 +156,8 @@ final class WorkerSites {
                         .anyMatch(i -> site.listing.at(i) instanceof FieldInstruction write
                                 && (write.opcode() == Opcode.PUTFIELD || write.opcode() == Opcode.PUTSTATIC)
                                 && write.name().equals(read.name())
-                                && (site.listing.at(site.listing.previous(i)) instanceof Instruction value
-                                                && value.opcode() == Opcode.ACONST_NULL
+                                && ((site.listing.at(site.listing.previous(i)) instanceof Instruction value
+                                                && value.opcode() == Opcode.ACONST_NULL)
                                         || hierarchy.isSubtype(Names.of(field.type()), "java/util/Collection")));
     }
 

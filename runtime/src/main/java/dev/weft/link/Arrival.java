@@ -21,7 +21,7 @@ final class Arrival implements Network.Receiver {
             link.received(frame);
             return;
         }
-        Peer peer = readHello(frame);
+        PeerLink peer = readHello(frame);
         if (peer == null) {
             connection.close();
         } else {
@@ -36,7 +36,7 @@ final class Arrival implements Network.Receiver {
         }
     }
 
-    private @Nullable Peer readHello(In frame) {
+    private @Nullable PeerLink readHello(In frame) {
         try {
             return frame.i32() == Wire.HELLO ? links.greet(frame.varint(), frame.varint(), frame.varint()) : null;
         } catch (IllegalArgumentException malformed) {

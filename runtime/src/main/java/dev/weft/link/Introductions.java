@@ -14,13 +14,13 @@ final class Introductions {
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int AT_ONCE = 4;
 
-    private record Pending(Peer peer, long sinceNanos) {}
+    private record Pending(PeerLink peer, long sinceNanos) {}
 
     private final Loop loop;
-    private final Iterator<Peer> strangers;
+    private final Iterator<PeerLink> strangers;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
-    Introductions(Loop loop, Iterator<Peer> strangers) {
+    Introductions(Loop loop, Iterator<PeerLink> strangers) {
         this.loop = loop;
         this.strangers = strangers;
     }
@@ -29,7 +29,7 @@ final class Introductions {
         long now = loop.nanoTime();
         pending.removeIf(entry -> !entry.peer.isConnecting() || now - entry.sinceNanos > GIVE_UP_NANOS);
         while (pending.size() < AT_ONCE && strangers.hasNext()) {
-            Peer peer = strangers.next();
+            PeerLink peer = strangers.next();
             peer.connect();
             pending.add(new Pending(peer, now));
         }

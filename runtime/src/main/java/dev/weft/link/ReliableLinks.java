@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The links of one member: a {@link Peer} for each incarnation that it has talked with, and messages to itself. */
+/** The links of one member: a {@link PeerLink} for each incarnation that it has talked with, and messages to itself. */
 public final class ReliableLinks implements Links {
     private static final Lane[] LANES = Lane.values();
     private static final int LARGEST_KEPT_BYTES = 1 << 20;
@@ -26,8 +26,8 @@ public final class ReliableLinks implements Links {
     private final Loop loop;
     private final Membership membership;
     private final @Nullable Handler[] handlers = new Handler[LANES.length];
-    private final Long2ObjectOpenHashMap<Peer> peers = new Long2ObjectOpenHashMap<>();
-    private final ArrayDeque<Peer> due = new ArrayDeque<>();
+    private final Long2ObjectOpenHashMap<PeerLink> peers = new Long2ObjectOpenHashMap<>();
+    private final ArrayDeque<PeerLink> due = new ArrayDeque<>();
     private final Ticker ticker;
     private final Out frame = new Out();
     private final Runnable endBatch = this::endBatch;
@@ -55,7 +55,7 @@ public final class ReliableLinks implements Links {
 
     @Override
     public void sendHuge(long to, Lane lane, Writable start, Out rest) {
-        Peer peer = to == self() || rest.size() <= Bytes.HUGE ? null : peerIfMember(to);
+        PeerLink peer = to == self() || rest.size() <= Bytes.HUGE ? null : peerIfMember(to);
         if (peer == null) {
             Links.super.sendHuge(to, lane, start, rest);
         } else {
@@ -71,7 +71,7 @@ public final class ReliableLinks implements Links {
             askBatchEnd();
             return;
         }
-        Peer peer = peerIfMember(to);
+        PeerLink peer = peerIfMember(to);
         if (peer != null) {
             peer.send(lane, membership.view().epoch(), message);
         }
@@ -84,13 +84,13 @@ public final class ReliableLinks implements Links {
 
     @Override
     public long backlog(long id, Lane lane) {
-        Peer peer = peers.get(id);
+        PeerLink peer = peers.get(id);
         return peer == null ? 0 : peer.backlog(lane);
     }
 
     @Override
     public void expect(long id, int change) {
-        Peer peer = id == self() ? null : peerIfMember(id);
+        PeerLink peer = id == self() ? null : peerIfMember(id);
         if (peer != null) {
             peer.expect(change);
         }
@@ -99,7 +99,7 @@ public final class ReliableLinks implements Links {
     @Override
     public void connectAhead() {
         // Each member begins with the one that joined just before it, so that none is dialled by all at once.
-        List<Peer> earlier = membership.view().members().stream()
+        List<PeerLink> earlier = membership.view().members().stream()
                 .filter(member -> member.isNode() && member.incarnation() < self())
                 .sorted(Comparator.comparingLong(View.Member::incarnation).reversed())
                 .map(member -> Objects.requireNonNull(peerIfMember(member.incarnation())))
@@ -113,11 +113,11 @@ public final class ReliableLinks implements Links {
 
     /** The link that a HELLO belongs to; null if it is meant for another incarnation, or is from an evicted one. */
     @Nullable
-    Peer greet(long from, long to, long epoch) {
+    PeerLink greet(long from, long to, long epoch) {
         if (to != self() || to == 0 || from == to) {
             return null;
         }
-        Peer peer = peerIfMember(from);
+        PeerLink peer = peerIfMember(from);
         if (peer == null && epoch > membership.view().epoch()) {
             // It may have joined since. Its messages are from that epoch or later, so they wait for the view that
             // tells.
@@ -139,7 +139,7 @@ public final class ReliableLinks implements Links {
         return true;
     }
 
-    void flushLater(Peer peer) {
+    void flushLater(PeerLink peer) {
         if (!peer.due) {
             peer.due = true;
             due.add(peer);
@@ -156,8 +156,8 @@ public final class ReliableLinks implements Links {
         return self;
     }
 
-    private @Nullable Peer peerIfMember(long id) {
-        Peer peer = peers.get(id);
+    private @Nullable PeerLink peerIfMember(long id) {
+        PeerLink peer = peers.get(id);
         if (peer != null || self == 0) {
             return peer;
         }
@@ -165,8 +165,8 @@ public final class ReliableLinks implements Links {
         return view.member(id) == null ? null : addPeer(id, view.epoch());
     }
 
-    private Peer addPeer(long id, long memberAtEpoch) {
-        Peer peer = new Peer(this, ticker, loop, membership, id, memberAtEpoch);
+    private PeerLink addPeer(long id, long memberAtEpoch) {
+        PeerLink peer = new PeerLink(this, ticker, loop, membership, id, memberAtEpoch);
         peers.put(id, peer);
         return peer;
     }
@@ -191,7 +191,7 @@ public final class ReliableLinks implements Links {
         if (toSelf.size() > 0) {
             deliverToSelf();
         }
-        for (Peer peer = due.poll(); peer != null; peer = due.poll()) {
+        for (PeerLink peer = due.poll(); peer != null; peer = due.poll()) {
             peer.flush(frame);
             peer.due = false;
         }
@@ -212,7 +212,7 @@ public final class ReliableLinks implements Links {
     }
 
     private void dropAll() {
-        peers.values().forEach(Peer::drop);
+        peers.values().forEach(PeerLink::drop);
         peers.clear();
         toSelf.truncate(0);
     }
@@ -220,14 +220,14 @@ public final class ReliableLinks implements Links {
     private final class Changes implements Membership.Listener {
         @Override
         public void viewChanged(View before, View now) {
-            for (Peer peer : new ArrayList<>(peers.values())) {
+            for (PeerLink peer : new ArrayList<>(peers.values())) {
                 if (now.epoch() >= peer.memberAtEpoch && now.member(peer.id) == null) {
                     peers.remove(peer.id);
                     peer.drop();
                 }
             }
             // Not now: the listeners after this one must see the view before any message that needs it.
-            loop.atBatchEnd(() -> new ArrayList<>(peers.values()).forEach(Peer::resumeDelivery));
+            loop.atBatchEnd(() -> new ArrayList<>(peers.values()).forEach(PeerLink::resumeDelivery));
         }
 
         @Override

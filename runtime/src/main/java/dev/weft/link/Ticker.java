@@ -22,8 +22,8 @@ final class Ticker {
 
     private final Loop loop;
     private final Runnable tick = this::tick;
-    private final ArrayDeque<Peer> ticked = new ArrayDeque<>();
-    private final ArrayDeque<Peer> turns = new ArrayDeque<>();
+    private final ArrayDeque<PeerLink> ticked = new ArrayDeque<>();
+    private final ArrayDeque<PeerLink> turns = new ArrayDeque<>();
     private boolean running;
     private long lastTickNanos;
 
@@ -36,7 +36,7 @@ final class Ticker {
     }
 
     /** Ticks the link until it has no more need. */
-    void watch(Peer peer) {
+    void watch(PeerLink peer) {
         if (!peer.ticked) {
             peer.ticked = true;
             ticked.add(peer);
@@ -49,7 +49,7 @@ final class Ticker {
     }
 
     /** Called from the link's tick. */
-    void awaitTurn(Peer peer) {
+    void awaitTurn(PeerLink peer) {
         if (!peer.queued) {
             peer.queued = true;
             turns.add(peer);
@@ -59,7 +59,7 @@ final class Ticker {
     private void tick() {
         long step = Math.min(advance(), LONGEST_STEP_NANOS);
         for (int left = ticked.size(); left > 0; left--) {
-            Peer peer = ticked.remove();
+            PeerLink peer = ticked.remove();
             if (peer.tick(step)) {
                 ticked.add(peer);
             } else {
@@ -67,7 +67,7 @@ final class Ticker {
             }
         }
         while (creditNanos >= PROBE_NANOS && !turns.isEmpty()) {
-            Peer peer = turns.remove();
+            PeerLink peer = turns.remove();
             peer.queued = false;
             if (peer.takeTurn()) {
                 creditNanos -= PROBE_NANOS;

@@ -10,7 +10,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.barrier.Tracking;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
@@ -69,7 +69,7 @@ final class Bodies implements Application {
         space.knownClasses.requireNoOrphans(identity.type, space.threads);
         identity.setConstructing(true);
         try {
-            Object body = Births.construct(identity, frame);
+            Object body = Constructions.construct(identity, frame);
             identity.type.callbacks.onLoad(body);
             return body;
         } finally {
@@ -242,7 +242,7 @@ final class Bodies implements Application {
     @Override
     public void deleted(Object body) {
         Identity identity = Identity.require(body);
-        identity.markDeleted();
+
         Parts.deleted(identity);
     }
 }

@@ -203,7 +203,7 @@ public final class Entry {
     }
 
     /** Goes on above what a node remembers. */
-    Entry reminded(History.Line line, IntList itsVoters) {
+    Entry reminded(JoinHistory.Line line, IntList itsVoters) {
         Entry next = copy();
         next.term = Math.max(term, line.term());
         next.settled = Math.max(settled, line.settled());

@@ -74,7 +74,8 @@ public final class Placer {
 
     /** Join bytes that cannot be read are an IllegalArgumentException, and change nothing. */
     public void joined(long incarnation, String name, String machine, byte[] joinBytes) {
-        History history = joinBytes.length == 0 ? new History(0, List.of()) : History.read(new In(joinBytes));
+        JoinHistory history =
+                joinBytes.length == 0 ? new JoinHistory(0, List.of()) : JoinHistory.read(new In(joinBytes));
         if (history.lines().stream().anyMatch(line -> line.shard() >= entries.length)) {
             throw new IllegalArgumentException("node " + name + " has data from a cluster of more than "
                     + entries.length + " shards: restore the cluster's original shard count");
@@ -85,7 +86,7 @@ public final class Placer {
                 history.since() != 0 && history.since() == nodes.get(id).since();
         set(nodes.get(id).joined(machine, incarnation, sameProcess ? history.since() : incarnation));
         byIncarnation.put(incarnation, id);
-        for (History.Line line : history.lines()) {
+        for (JoinHistory.Line line : history.lines()) {
             Entry entry = entries[line.shard()];
             if (line.newerThan(entry)) {
                 IntList voters = IntImmutableList.toList(line.voters().stream().mapToInt(this::idOf));

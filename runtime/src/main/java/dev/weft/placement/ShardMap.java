@@ -5,11 +5,6 @@ public interface ShardMap {
     /** Fixed when the cluster is made; 0 in the empty view. */
     int count();
 
-    /** False until a new cluster's first nodes have all joined. */
-    default boolean isPlaced() {
-        return count() > 0 && term(0) > 0;
-    }
-
     /** The incarnation to send the shard's calls to, or 0 if it has none now. It may not be serving yet. */
     long primary(int shard);
 

@@ -40,11 +40,11 @@ final class Feed {
     private final Site site;
     private final Replica replica;
     private final int term;
-    private final Outbox.Peer peer;
+    private final ItemBatcher.Peer peer;
 
     private State state = State.PROBING;
     private long session;
-    private Outbox.Batch lane;
+    private ItemBatcher.Batch lane;
     private Store.@Nullable Scan scan;
 
     /** The answer to the probe. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private final Site site;
     private final Replica replica;
-    private final Outbox.Peer leader;
+    private final ItemBatcher.Peer leader;
     private final long session;
     private final int term;
     private Store.@Nullable Staged staged;

@@ -6,7 +6,7 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
-import dev.weft.placement.History;
+import dev.weft.placement.JoinHistory;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.placement.Report;
@@ -49,7 +49,7 @@ public final class Replicator implements Shards {
     public Replicator(Loop loop, Links links, Membership membership, Store store, StoredMemory memory) {
         this.membership = membership;
         this.memory = memory;
-        site = new Site(loop, store, new Outbox(loop, links, membership), this::tick);
+        site = new Site(loop, store, new ItemBatcher(loop, links, membership), this::tick);
         links.handle(Links.Lane.REPLICATION, this::receive);
         links.handle(Links.Lane.BULK, this::receive);
         store.listen(this::durable);
@@ -230,7 +230,7 @@ public final class Replicator implements Shards {
                 hold(shard);
             }
             if (replicas[shard] != null) {
-                memory.note(History.Line.of(shard, layout));
+                memory.note(JoinHistory.Line.of(shard, layout));
             }
         }
         memory.noted(view.epoch());

@@ -12,7 +12,7 @@ final class Site {
 
     final Loop loop;
     final Store store;
-    final Outbox outbox;
+    final ItemBatcher outbox;
     final FlushTimer flushTimer;
     final DiskQueue diskQueue = new DiskQueue();
 
@@ -22,7 +22,7 @@ final class Site {
     private long lastSession;
     private int tailBytes = 4 << 10;
 
-    Site(Loop loop, Store store, Outbox outbox, Runnable tick) {
+    Site(Loop loop, Store store, ItemBatcher outbox, Runnable tick) {
         this.loop = loop;
         this.store = store;
         this.outbox = outbox;

@@ -2,7 +2,7 @@ package dev.weft.replication;
 
 import dev.weft.loop.Loop;
 import dev.weft.membership.client.NodeMemory;
-import dev.weft.placement.History;
+import dev.weft.placement.JoinHistory;
 import dev.weft.placement.Node;
 import dev.weft.store.Store;
 import dev.weft.wire.In;
@@ -18,7 +18,7 @@ public final class StoredMemory implements NodeMemory {
 
     private final Loop loop;
     private final Store store;
-    private final Map<Integer, History.Line> lines = new TreeMap<>();
+    private final Map<Integer, JoinHistory.Line> lines = new TreeMap<>();
     private long highestEpoch;
     private boolean linesChanged;
     private boolean writeDue;
@@ -37,14 +37,14 @@ public final class StoredMemory implements NodeMemory {
                         "the node's data has format " + version + ", but this Weft reads " + VERSION);
             }
             highestEpoch = in.varint();
-            History.read(in).lines().forEach(line -> lines.put(line.shard(), line));
+            JoinHistory.read(in).lines().forEach(line -> lines.put(line.shard(), line));
         }
     }
 
     @Override
     public byte[] joinBytes() {
         Out out = new Out();
-        new History(since, List.copyOf(lines.values())).write(out);
+        new JoinHistory(since, List.copyOf(lines.values())).write(out);
         return out.toBytes();
     }
 
@@ -60,7 +60,7 @@ public final class StoredMemory implements NodeMemory {
         return unbroken;
     }
 
-    void note(History.Line line) {
+    void note(JoinHistory.Line line) {
         linesChanged |= !line.equals(lines.put(line.shard(), line));
     }
 
@@ -81,7 +81,7 @@ public final class StoredMemory implements NodeMemory {
 
     private void write() {
         Out out = new Out().u8(VERSION).varint(highestEpoch);
-        new History(0, List.copyOf(lines.values())).write(out);
+        new JoinHistory(0, List.copyOf(lines.values())).write(out);
         store.setMeta(out.toBytes());
         linesChanged = false;
     }

@@ -194,7 +194,7 @@ class PlacerTest {
     @Test
     void aNodeFromALargerClusterIsRefused() {
         Out bytes = new Out();
-        new History(0, List.of(new History.Line(5, 1, 1, 0, 1, List.of("a")))).write(bytes);
+        new JoinHistory(0, List.of(new JoinHistory.Line(5, 1, 1, 0, 1, List.of("a")))).write(bytes);
         assertThatThrownBy(() -> placer.joined(1, "a", "m", bytes.toBytes())).hasMessageContaining("shard count");
         assertThat(placer.commit(1)).isEqualTo(Placer.Outcome.UNCHANGED);
     }

@@ -2,7 +2,7 @@ package dev.weft.objects.barrier;
 
 import dev.weft.RefusedError;
 import dev.weft.objects.barrier.Claims.Claim;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
@@ -136,7 +136,7 @@ public final class Parts {
         exposing();
         Frame frame = CurrentThreads.frame();
         if (frame != null && !frame.isExposed()) {
-            watch(Births.identityIn(frame));
+            watch(Constructions.identityIn(frame));
             CurrentThreads.tell(Threads::expose);
         }
     }

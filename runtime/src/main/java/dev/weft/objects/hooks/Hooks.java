@@ -8,7 +8,7 @@ import dev.weft.objects.ThreadHandle;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.barrier.Statics;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
@@ -92,7 +92,7 @@ public final class Hooks {
     }
 
     public static @Nullable Identity constructing(Object instance) {
-        return Births.identify(instance);
+        return Constructions.identify(instance);
     }
 
     public static void cloning(Object instance) {

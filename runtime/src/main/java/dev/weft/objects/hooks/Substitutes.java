@@ -1,7 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.model.ThreadId;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
@@ -163,7 +163,7 @@ public final class Substitutes {
     private static void count(Lock lock, int change) {
         Frame frame = CurrentThreads.frame();
         if (change != 0 && frame != null && Identity.of(lock) == null) {
-            Identity identity = Births.identityIn(frame);
+            Identity identity = Constructions.identityIn(frame);
             Identity.Hold hold = new Identity.Hold(lock, frame.thread(), Thread.currentThread());
             if (change < 0 && frame.isVisiting() && !identity.isLockedBy(Thread.currentThread())) {
                 return; // a task took the lock before it entered the frame

@@ -1,6 +1,6 @@
 package dev.weft.objects.hooks;
 
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.task.Tasks;
 import dev.weft.objects.task.Workers;
@@ -21,7 +21,7 @@ public final class TaskHooks {
     public static void spawning() {
         Frame frame = CurrentThreads.frame();
         if (frame != null) {
-            Tasks.tie(Births.identityIn(frame));
+            Tasks.tie(Constructions.identityIn(frame));
         }
     }
 

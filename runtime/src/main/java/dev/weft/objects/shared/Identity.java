@@ -49,9 +49,6 @@ public final class Identity {
     /** Whether the runtime has said that this body is no longer the live one. */
     private volatile boolean dropped;
 
-    /** Whether the object was deleted while this was its body. */
-    private volatile boolean deleted;
-
     /** Whether code in this body has started a thread or a task. */
     private volatile boolean spawned;
 
@@ -132,14 +129,6 @@ public final class Identity {
 
     public void markDropped() {
         dropped = true;
-    }
-
-    boolean isDeleted() {
-        return deleted;
-    }
-
-    public void markDeleted() {
-        deleted = true;
     }
 
     public void markSpawned() {

@@ -1,7 +1,7 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.Frame;
@@ -109,7 +109,7 @@ final class TaskRun {
             if (scope.unclaimed != 0 && scope.giver != null && scope.giver.frame() == null) {
                 enter(scope.giver);
             } else if (around != null && !member.mayUse(around)) {
-                enter(Births.identityIn(around));
+                enter(Constructions.identityIn(around));
             }
         } catch (RuntimeException | Error e) {
             end();

@@ -1,7 +1,7 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.Frame;
 import dev.weft.thread.TaskGroup;
@@ -56,7 +56,7 @@ final class TaskScope {
         if (frame == null) {
             return outsideFrames(groups, true);
         }
-        Identity giver = Births.identityIn(frame);
+        Identity giver = Constructions.identityIn(frame);
         long unclaimed = holdsParts && frame.hasBody() ? frame.held() : 0;
         if (unclaimed != 0 && frame.countTask() <= MOST_CLAIMS_BY_ONE_CALL) {
             Parts.claimNew(giver);
@@ -75,7 +75,7 @@ final class TaskScope {
         List<TaskGroup> groups = threads.groupsForTask(true);
         return frame == null
                 ? outsideFrames(groups, mayServe)
-                : new TaskScope(Births.identityIn(frame), groups, 0, frame, mayServe);
+                : new TaskScope(Constructions.identityIn(frame), groups, 0, frame, mayServe);
     }
 
     private static TaskScope outsideFrames(List<TaskGroup> groups, boolean mayServe) {

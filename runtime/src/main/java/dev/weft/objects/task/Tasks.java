@@ -4,7 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.SpinLock;
 import dev.weft.objects.barrier.Parts;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
@@ -79,7 +79,7 @@ public final class Tasks {
         boolean holdsParts = !held.stream().allMatch(Immutables::isAtom);
         if (frame != null
                 && (holdsParts || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
-            tie(Births.identityIn(frame));
+            tie(Constructions.identityIn(frame));
         }
         // One that works for nobody says so too, since the JDK may run it in the middle of a holder's task.
         TaskScope scope = TaskScope.ofTask(threads, holdsParts);

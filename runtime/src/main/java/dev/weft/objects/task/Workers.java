@@ -1,7 +1,7 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
-import dev.weft.objects.shared.Births;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.Frame;
@@ -104,7 +104,7 @@ public final class Workers {
     /** A body's parts have no claims until its code has reached something outside it. */
     private static boolean isPart(Object source) {
         Frame frame = CurrentThreads.frame();
-        Identity body = frame == null ? null : Births.identityIn(frame);
+        Identity body = frame == null ? null : Constructions.identityIn(frame);
         return Parts.isClaimed(source) || (body != null && body.type.hasParts && body.owner() == null);
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.wire.In;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,13 @@ public final class FunctionCodec<T> extends TypeCodec {
                 headOnly(write),
                 (head, parts, reader) -> read.apply(head, reader),
                 (value, node) -> {});
+    }
+
+    /** A codec that only reads such a value. Null unless the saved type is a value of that name. */
+    public static @Nullable TypeCodec maybeReader(TypeLayout saved, String name, Function<In, Object> read) {
+        return saved.form() == TypeLayout.Form.VALUE && saved.name().equals(name)
+                ? value(name, (value, writer) -> {}, (head, reader) -> read.apply(head))
+                : null;
     }
 
     /** An object with identity, whose contents {@code filler} puts in. */

@@ -121,9 +121,7 @@ final class Sentinels implements ConstantFinder {
     /** Null unless the layout is that of such a constant. */
     @Nullable
     TypeCodec maybeReading(TypeLayout saved) {
-        return saved.form() == TypeLayout.Form.VALUE && saved.name().equals(NAME)
-                ? FunctionCodec.value(NAME, (value, writer) -> {}, (head, reader) -> read(head))
-                : null;
+        return FunctionCodec.maybeReader(saved, NAME, this::read);
     }
 
     private Object read(In head) {

@@ -54,6 +54,7 @@ class PrivateLocalsTest {
             }
         }
 
+        @SuppressWarnings("AssignmentExpression") // its bytecode is what is tested
         void keptWhenMade() {
             int[] array = given = new int[1];
             array[0] = 1;

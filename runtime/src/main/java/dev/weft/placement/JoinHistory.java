@@ -14,7 +14,7 @@ import java.util.List;
  * @param lines the last that it saw of each shard that it ever had a copy of. For a copy that has moved on, this points
  *     to where it went
  */
-public record History(long since, List<Line> lines) implements Writable {
+public record JoinHistory(long since, List<Line> lines) implements Writable {
     private static final int VERSION = 1;
 
     /** The parts of an {@link Entry} that must never go back. Nodes are named, as ids are forgotten with the map. */
@@ -40,7 +40,7 @@ public record History(long since, List<Line> lines) implements Writable {
         }
     }
 
-    public static History read(In in) {
+    public static JoinHistory read(In in) {
         int version = in.u8();
         if (version != VERSION) {
             throw new IllegalArgumentException(
@@ -51,7 +51,7 @@ public record History(long since, List<Line> lines) implements Writable {
         for (int left = in.count(); left > 0; left--) {
             lines.add(new Line(in.count(), in.count(), in.count(), in.count(), in.count(), readNames(in)));
         }
-        return new History(since, lines);
+        return new JoinHistory(since, lines);
     }
 
     private static List<String> readNames(In in) {

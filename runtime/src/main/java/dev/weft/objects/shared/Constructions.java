@@ -6,13 +6,13 @@ import dev.weft.thread.Frame;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a new body its identity. Its constructor takes that as soon as it has called Object's, before any other code runs. */
-public final class Births {
+public final class Constructions {
     private static final ScopedValue<Birth> BIRTH = ScopedValue.newInstance();
 
     /** The identity that the constructor now running is to take. */
     private record Birth(Identity identity, Frame frame) {}
 
-    private Births() {}
+    private Constructions() {}
 
     /** Runs the constructor of the identity's class in that frame. */
     public static Object construct(Identity identity, Frame frame) throws Throwable {

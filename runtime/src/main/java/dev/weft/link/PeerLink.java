@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While it awaits an acknowledgement or an answer, it watches for silence. Bytes that the peer's host has not taken
  * are probed for at once. Otherwise the link worked when it was last needed, and the probe waits for its turn.
  */
-final class Peer implements Inbox.Sink {
+final class PeerLink implements Inbox.Sink {
     private static final Links.Lane[] LANES = Links.Lane.values();
     private static final long FIRST_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long LONGEST_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -104,7 +104,7 @@ final class Peer implements Inbox.Sink {
 
     private boolean dropped;
 
-    Peer(ReliableLinks links, Ticker ticker, Loop loop, Membership membership, long id, long memberAtEpoch) {
+    PeerLink(ReliableLinks links, Ticker ticker, Loop loop, Membership membership, long id, long memberAtEpoch) {
         this.links = links;
         this.ticker = ticker;
         this.loop = loop;

@@ -18,7 +18,7 @@ import java.util.List;
  * acknowledgements are lazy: they leave with the next item that is not, when they fill a message, or after one to two
  * {@link #LAZY_NANOS}. All else leaves at the end of the loop's batch.
  */
-final class Outbox {
+final class ItemBatcher {
     private static final long LAZY_NANOS = 200_000_000;
 
     /** A larger message goes at once, so that the receiver never works on one for long, nor lags by more. */
@@ -40,7 +40,7 @@ final class Outbox {
     /** The two ways to another node. */
     record Peer(long incarnation, Batch live, Batch bulk, BackupSpeed speed) {}
 
-    Outbox(Loop loop, Links links, Membership membership) {
+    ItemBatcher(Loop loop, Links links, Membership membership) {
         this.loop = loop;
         this.links = links;
         this.membership = membership;

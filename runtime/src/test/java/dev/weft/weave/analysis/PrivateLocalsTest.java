@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change that is taken for private gets no barrier, so a wrong yes could lose a write. */
 class PrivateLocalsTest {
-    @SuppressWarnings("unused")
+    @SuppressWarnings({"unused", "AssignmentExpression"})
     private static final class Samples {
         Object kept;
         int[] given = {0};

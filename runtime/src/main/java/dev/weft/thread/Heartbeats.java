@@ -8,13 +8,13 @@ import dev.weft.thread.Progress.Activity;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each origin which of its threads are getting on here, so that its {@link Deadlines} spare them.
  *
- * <p>Once a second the member looks at its strands, and sends one message to each origin that has a head at work here. A
+ * <p>Once a second the member looks at its own threads and the heads that are here, and sends one message to each origin that has a head at work here. A
  * head that keeps moving is reported by whichever member it is on when its {@link Progress} is enough. A call that ends
  * within a second is seldom reported at all. So the cost follows the number of threads, and not that of members.
  */
@@ -33,6 +33,7 @@ final class Heartbeats {
     private final Pulse pulse;
     private final Deadlines deadlines;
     private final Outages outages;
+    private final VisitingHeads visiting = new VisitingHeads();
     private final Slices<Strand> scan;
 
     /** After a lengthy outage, a head that has got through to the application cannot wait for the next scan. */
@@ -65,6 +66,9 @@ final class Heartbeats {
     }
 
     void arrived(Strand strand, int progressMillis) {
+        if (strand.life == null) {
+            visiting.add(strand);
+        }
         strand.progress.arrive(progressMillis, activity(strand), site.loop.heldNanos());
     }
 
@@ -85,6 +89,7 @@ final class Heartbeats {
 
     /** Returns the progress to send along. */
     int leaving(Strand strand) {
+        visiting.remove(strand);
         endStretch(strand);
         if (strand.life != null
                 && strand.frame == null
@@ -139,16 +144,23 @@ final class Heartbeats {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
             transfers.values().removeIf((long to) -> site.links.backlog(to, Links.Lane.THREADS) <= LONG_TRANSFER_BYTES);
             transfers.keySet().forEach(this::headsOf);
-            scan.run(strands.values());
+            List<Strand> heads = headsAndOwn();
+            scan.run(pulse.isBusy() ? strands.values() : heads); // a busy member tells every origin so
         } else if (outages.isJustOver(now) && ++ticks % 2 == 0 && !newcomers.isUnderWay()) {
-            newcomers.run(strands.values());
+            newcomers.run(headsAndOwn());
         } else {
             flush();
         }
     }
 
+    private List<Strand> headsAndOwn() {
+        List<Strand> some = visiting.living();
+        some.addAll(strands.own());
+        return some;
+    }
+
     boolean isIdle() {
-        return due.isEmpty() && transfers.isEmpty();
+        return visiting.isEmpty() && due.isEmpty() && transfers.isEmpty();
     }
 
     private void examine(Strand strand) {
@@ -221,17 +233,26 @@ final class Heartbeats {
         }
         LongArrayList heads = headsOf(origin);
         heads.add(strand.id.number());
-        LongList chain = heads.subList(heads.size(), heads.size());
+        int chain = heads.size();
         for (int i = 0; i < strand.footprint.size(); i++) {
             long member = strand.footprint.member(i);
-            if (member != origin && member != site.self && !chain.contains(member)) {
-                chain.add(member);
+            if (member != origin && member != site.self && !containsFrom(heads, chain, member)) {
+                heads.add(member);
             }
         }
         heads.add(0);
         if (heads.size() > MOST_NUMBERS) {
             send(origin, due.remove(origin));
         }
+    }
+
+    private static boolean containsFrom(LongArrayList numbers, int from, long number) {
+        for (int i = from; i < numbers.size(); i++) {
+            if (numbers.getLong(i) == number) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private LongArrayList headsOf(long origin) {

@@ -42,6 +42,9 @@ final class Progress {
     /** A shard that was out of service when the head waited for it in the present stretch, or -1. */
     int unservedShard = -1;
 
+    /** Its strand's place among the {@link VisitingHeads}, or -1. */
+    int slot = -1;
+
     Progress(long now) {
         sinceNanos = now;
         stalledUntilNanos = now;

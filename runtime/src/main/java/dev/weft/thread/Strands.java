@@ -2,8 +2,10 @@ package dev.weft.thread;
 
 import dev.weft.loop.VirtualThreads;
 import dev.weft.model.ThreadId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -17,7 +19,11 @@ final class Strands {
     private final Site site;
     private final Upcalls upcalls;
     private final BiFunction<Strand, Runnable, Thread> javaThreads;
-    private final Map<ThreadId, Strand> table = new HashMap<>();
+
+    /** Those whose origin this member is. */
+    private final Map<ThreadId, Strand> own = new HashMap<>();
+
+    private final Map<ThreadId, Strand> visitors = new HashMap<>();
 
     /** @param javaThreads makes a Java thread that runs as the strand, and does not start it */
     Strands(Site site, Upcalls upcalls, BiFunction<Strand, Runnable, Thread> javaThreads) {
@@ -38,7 +44,7 @@ final class Strands {
 
     Strand create(ThreadId id, Footprint footprint) {
         Strand strand = new Strand(site, upcalls, id, footprint);
-        table.put(id, strand);
+        tableOf(id).put(id, strand);
         upcalls.created(strand);
         return strand;
     }
@@ -52,28 +58,40 @@ final class Strands {
 
     @Nullable
     Strand get(ThreadId id) {
-        return table.get(id);
+        return tableOf(id).get(id);
     }
 
+    private Map<ThreadId, Strand> tableOf(ThreadId id) {
+        return id.origin() == site.self ? own : visitors;
+    }
+
+    /** A copy. */
     Collection<Strand> values() {
-        return table.values();
+        List<Strand> all = new ArrayList<>(own.values());
+        all.addAll(visitors.values());
+        return all;
+    }
+
+    /** The threads that began here. */
+    Collection<Strand> own() {
+        return own.values();
     }
 
     /** Forgets the strand, unless a newer one of the same thread has taken its place. */
     void remove(Strand strand) {
-        table.remove(strand.id, strand);
+        tableOf(strand.id).remove(strand.id, strand);
     }
 
     int size() {
-        return table.size();
+        return own.size() + visitors.size();
     }
 
     boolean isEmpty() {
-        return table.isEmpty();
+        return own.isEmpty() && visitors.isEmpty();
     }
 
     /** Visits the strands that are here now, in {@link Slices}. One that has left by its turn holds and awaits nothing. */
     void scan(Consumer<Strand> visit, Runnable then) {
-        new Slices<>(site.loop, visit, then).run(table.values());
+        new Slices<>(site.loop, visit, then).run(values());
     }
 }

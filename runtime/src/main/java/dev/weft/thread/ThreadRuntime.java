@@ -58,10 +58,8 @@ public final class ThreadRuntime implements Threads {
 
         this.others = new OtherThreads(this, current, loop);
         Application app = application.apply(this);
-        links.handle(
-                Links.Lane.THREADS, (from, in) -> current.ifPresent(wiring -> wiring.receive(from, Message.read(in))));
-        links.handle(
-                Links.Lane.URGENT, (from, in) -> current.ifPresent(wiring -> wiring.receive(from, Message.read(in))));
+        links.handle(Links.Lane.THREADS, this::receive);
+        links.handle(Links.Lane.URGENT, this::receive);
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {
@@ -86,6 +84,13 @@ public final class ThreadRuntime implements Threads {
         });
         if (shards != null) {
             shards.listen(new ShardEvents());
+        }
+    }
+
+    private void receive(long from, In message) {
+        Wiring wiring = current.get();
+        if (wiring != null) {
+            wiring.receive(from, Message.read(message));
         }
     }
 

@@ -34,3 +34,17 @@ through the codec's lookup.
 `SharedObject` for the bean's business interface and made a JDK proxy of the wrong type. CGLIB copied the blank constructor
 into its subclass, which was then woven and got a second one. An interface without methods would satisfy Spring, but would put a
 table look-up on every `synchronized` and `==`. So woven reflection leaves both out, and a generated subclass is not woven.
+
+## The packages of `objects`
+
+**Problem.** Its 42 classes were nearly all in one cycle. The lowest of them found the thread runtime through `ObjectSpace`, which holds
+the highest, and they called `Hooks`, which calls everything.
+
+| Call upward | What took its place |
+| --- | --- |
+| To `ObjectSpace`, for the current frame | `CurrentThreads`, which holds only the thread runtime. Woven code has no object to carry it, so it stays a static. |
+| To `Bodies` and `Statics`, for a frame's identity and a class's refusal | `Constructions` and `RefusedClasses` |
+| From `Operation` to the write barrier | The caller exposes the frame first. A wrapper around `run` would have added a frame to every parked stack. |
+| From the write barrier to `TaskRun` | `TaskRun` hands the barrier its entrance when the class is initialised. Until then no task can be running. |
+
+One package for identities and the barrier together would have needed no cut between them, but it would have been two ideas in 20 classes.

@@ -72,7 +72,7 @@ Data is another matter. A worker that reads a request from a volatile field and 
 a setting and reports progress, and the rule says that one is undone. So only consuming a job counts: from a queue, a mailbox or a server's socket. It counts only in the application's own code, since
 Jackson's buffer pool and connection pools are concurrent queues too. A queue that the holder made and alone fills keeps its workers in the hold.
 
-`HoldersTasksTest` has 16 ways for a stranger's work to arrive, and 10 for the hold's own.
+`HoldersTasksTest` has 17 ways for a stranger's work to arrive, and 10 for the hold's own.
 
 ## What it costs
 

@@ -36,6 +36,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -126,7 +127,8 @@ class HoldersTasksTest {
         DATA_IN_A_BATCH,
         DATA_FROM_A_SOCKET,
         STAGE_OF_A_FUTURE,
-        STEP_OF_A_STREAM
+        STEP_OF_A_STREAM,
+        STEP_OF_A_STREAM_THAT_TURNS_PARALLEL
     }
 
     /** How a hold's own work gets to another thread. */
@@ -255,7 +257,7 @@ class HoldersTasksTest {
                     desk.apply(inside -> Room.of(inside).future.complete("asked"));
                     room.future.complete("asked");
                 }
-                case STEP_OF_A_STREAM -> {
+                case STEP_OF_A_STREAM, STEP_OF_A_STREAM_THAT_TURNS_PARALLEL -> {
                     room.awaitMail();
                     ForkJoinTask.helpQuiesce();
                 }
@@ -307,10 +309,10 @@ class HoldersTasksTest {
                 var _ = room.future.thenAccept(desk::add);
                 room.mailbox = "";
             }
-            case STEP_OF_A_STREAM -> {
+            case STEP_OF_A_STREAM, STEP_OF_A_STREAM_THAT_TURNS_PARALLEL -> {
                 // Each other thread of the pool sticks in its first step, so the holder's task gets one.
                 CompletableFuture<Void> helped = new CompletableFuture<>();
-                IntStream.range(0, 10_000).parallel().forEach(_ -> {
+                IntConsumer step = _ -> {
                     room.mailbox = "";
                     if (Thread.currentThread() == room.helper && !helped.isDone()) {
                         desk.add("asked");
@@ -319,12 +321,21 @@ class HoldersTasksTest {
                     while (!helped.isDone()) {
                         LockSupport.parkNanos(1_000_000);
                     }
-                });
+                };
+                if (way == Way.STEP_OF_A_STREAM) {
+                    runInParallel(IntStream.range(0, 10_000), step);
+                } else {
+                    runInParallel(IntStream.range(0, 10_000).peek(step), _ -> {});
+                }
             }
         }
         assertThatItComes(room.done);
         room.seen.countDown();
         return null;
+    }
+
+    private static void runInParallel(IntStream stream, IntConsumer step) {
+        stream.parallel().forEach(step);
     }
 
     private static void twice(Runnable step) {

@@ -87,6 +87,10 @@ final class WorkerSites {
         if (site.isNamed(Names.INITIALISER) || !(site.listing.at(index) instanceof InvokeInstruction call)) {
             return;
         }
+        if (runsOthersTasks(call)) {
+            site.code.loadConstant("").dup().iconst_1();
+            site.hook("took");
+        }
         boolean calls = callsFunction(
                         site.owner.hierarchy,
                         call.opcode(),
@@ -159,6 +163,16 @@ final class WorkerSites {
                                 && ((site.listing.at(site.listing.previous(i)) instanceof Instruction value
                                                 && value.opcode() == Opcode.ACONST_NULL)
                                         || hierarchy.isSubtype(Names.of(field.type()), "java/util/Collection")));
+    }
+
+    /** They run whatever a pool has, even a stream whose functions were attached before it turned parallel. */
+    private boolean runsOthersTasks(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        return switch (call.name().stringValue()) {
+            case "helpQuiesce" -> site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinTask");
+            case "awaitQuiescence" -> site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinPool");
+            default -> false;
+        };
     }
 
     private static boolean receivesRequest(InvokeInstruction call) {

@@ -16,7 +16,7 @@ stamps again and goes on. If none moved, all shards stood still together. So saf
 the hold, which can therefore end by itself after 1 s, whatever became of the command. From the cut on, a write first keeps
 the value that it replaces. Without a backup running, a write pays two tests of an empty map.
 
-The command, not the node, undoes void versions. It is a member, so it already has a ledger that can ask for fates.
+The command, not the node, undoes void versions. It is a member, so it already has a save tracker that can ask for fates.
 
 ## Numbers that outlive a cluster
 

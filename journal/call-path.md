@@ -23,7 +23,7 @@ so these are their shares of a profile of `peak` on 4 nodes.
 | One reading of the clock serves a hold of the lock. A call finds its owner and leaves in one step, and comes back in one | clock 2.0% | 1.3% |
 | A small state that keeps its length is compared word by word, and saved as a patch with only its newest version | the write, 7.4% | 6.7% |
 | The same | `History.encode`, 7.7% of allocation | 0.8%, and 2.7% for patches and versions |
-| The scheduler knows a thread's strand, so there is no thread-local | 0.3%, and 136 bytes a thread | no bytes |
+| The scheduler knows a thread's segment, so there is no thread-local | 0.3%, and 136 bytes a thread | no bytes |
 | A monitor's queue and waiters, and the idle cells, are linked through their members | about 0.5% | |
 | A notify in the object's own code takes no route | not seen apart | |
 
@@ -53,7 +53,7 @@ earlier cache misses, which those instructions must drain, and it moved to the n
 left the thread package's own samples nearly level. A node's time goes to memory that has left the cache: 240,000 parked frames,
 2,000,000 objects, and the code itself after each switch of process.
 
-**The gain did not reach the release.** With the smaller heap, packed values, the timing of every call and the split of `Strand`
+**The gain did not reach the release.** With the smaller heap, packed values, the timing of every call and the split of `ThreadSegment`
 that were made beside it, the nodes took 1.43 cores against 1.32 at d506138, with 877 MB a node against 1,257. Carriers went from 1.16
 to 1.19, and the collector from 0.09 to 0.13. A plan still allocates about 45 KB besides stacks, against a goal of 15, and no one
 source has over an eighth of that.

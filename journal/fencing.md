@@ -19,12 +19,12 @@ failed 53,000 plans, delayed errors by up to 31 s, made 189 epochs and evicted t
 | The origin asks each member of the chain | Not built. Its question can overtake a call that is in flight, which needs timed tombstones, and all the work falls on the client |
 | An echo down the chain, behind the calls on the same links | Built. We had once feared a case for each member that dies during it. There is one: the barrier answers for whatever is behind an evicted member |
 
-The echo orders members as the footprint first names them. A first sketch let a member answer the first one that asked only after
+The echo orders members as the call chain first names them. A first sketch let a member answer the first one that asked only after
 its own callees had. Two members that find the death at once, with a callback between them, then wait for each other for ever.
 
 A first sketch of the barrier let an earlier fence end once a second lost member's lease was over. That member may have had an object
 of the first one's shard on loan, whose holder runs on elsewhere until the second eviction. So an unreported member joins the two fences.
-Both faults were found on paper. `EchoModelTest` was written with the echo, before the runtime used it, and at first found nothing in 100,000
+Both faults were found on paper. `TerminationEchoModelTest` was written with the echo, before the runtime used it, and at first found nothing in 100,000
 orders. Seed 423,694 of a million then showed a real fault, which 50,000 seeds of the simulation had not. A member forgot a dead thread once
 its callees had answered, but a chain of two callbacks could still come back to it and run. It now waits for the origin's answer.
 The model leaves out loans and stuck threads, which the simulation has.

@@ -9,7 +9,7 @@ member waited in the lane behind it. An interrupt has its own lane, but the canc
 
 - *A lane for large messages.* Interrupts that chase a head, and news of a thread's death, rely on staying behind its call.
 - *One large message at a time.* Others would still wait for 31 MB, which is 250 ms on a gigabit link, and both copies would stay.
-- *Send the value ahead in pieces, while the head stays.* Chosen (`Pieces`). No order changes, at most 512 KB is in the way, and the large
+- *Send the value ahead in pieces, while the head stays.* Chosen (`LargeTransfers`). No order changes, at most 512 KB is in the way, and the large
   call itself can be interrupted. The receiving thread joins the pieces outside the lock.
 
 The first draft sent all the rest to a peer that took nothing, so that the call would leave and be timed. Telling the heartbeats that the

@@ -1,6 +1,6 @@
-# Naming monitors in footprints
+# Naming monitors in call chains
 
-**Problem.** A footprint named each monitor by `Ref.hash`, which is unkeyed and invertible. A few lines of script found two
+**Problem.** A call chain named each monitor by `Ref.hash`, which is unkeyed and invertible. A few lines of script found two
 printable keys with one hash, and a thread that held one then passed for the holder of the other.
 
 **Options.** Carrying whole refs is exact, but adds up to 4 KB for each held monitor to every call. Asking the owner

@@ -90,7 +90,7 @@ it met a real cluster.
 ## What went wrong
 
 - 20 of the first 600 seeds never finished. A thread that died while waiting for its dependencies, just after a remote
-  monitor was granted, kept the hold in its footprint and was reported stuck for ever. Several guesses about lost `Dead`
+  monitor was granted, kept the hold in its call chain and was reported stuck for ever. Several guesses about lost `Dead`
   messages were wrong; the trace's "stuck" warning gave it away.
 - Left alone, a stalled shard's records spread through hot objects to every thread, and all would fail if one were lost.
   Hence the rule that nobody takes on a dependency that has been open for 50 ms.

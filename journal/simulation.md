@@ -13,7 +13,7 @@ machine that was overloaded with other work. 4,000 nodes through the loss of a m
 
 | bug | seeds that showed it |
 | --- | --- |
-| a remote block's own member was missing from the footprint, so its lock outlived it | 178 of 1,500 |
+| a remote block's own member was missing from the call chain, so its lock outlived it | 178 of 1,500 |
 | an interrupt for a thread whose origin was newer than the sender's view was dropped as done | 1 of 400 |
 | a monitor's owner was evicted between its grant and the thread's waking, and the barrier passed the block by | 2 of 12,000 |
 | with overlapped saves: a thread that died just after a grant kept its hold for ever | 104 of 4,000 |

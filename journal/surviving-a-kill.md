@@ -19,7 +19,7 @@ the compiler had left them all out. Each parked frame fell back to the interpret
 | with working admission, trap limits of 1 | about 120 | 1.0 s | none seen |
 
 The rows are in the order tried, and the collector and the fence changed along the way, so only the count of frames compares
-cleanly. The last is kept. Considered and not built: rehearsing deaths at start-up, which cannot cover the ledger, loans and routes.
+cleanly. The last is kept. Considered and not built: rehearsing deaths at start-up, which cannot cover the save tracker, loans and routes.
 
 ## Admission took three tries
 

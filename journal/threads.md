@@ -6,7 +6,7 @@
 target rate each node would make over 100,000 weak references a second, all copied by the collector. That was estimated,
 not measured. So `==` is woven, and a small idle object is dropped and loaded again rather than kept.
 
-## The footprint is a stack
+## The call chain is a stack
 
 Java nests calls and monitors, so a thread's frames and holds are a stack, and what a member remembers is always a prefix
 of it. Three things follow: a return need not carry it, a re-entry is a push with no message, and no member blames an
@@ -38,7 +38,7 @@ their stacks is impossible, and waiting for a quiet moment never ends at `peak`.
 
 ## Locks held between calls
 
-A `ReentrantLock` that a method leaves locked is in no footprint. Its node travels with the head as an anchor. An outside
+A `ReentrantLock` that a method leaves locked is in no call chain. Its node travels with the head as an anchor. An outside
 audit found that an ordinary thread with a dead anchor counted as outside, and went on under a new ID with no error while
 another thread took the lock. It now counts as inside until it has had its error.
 
@@ -50,9 +50,9 @@ rollback then wiped them: calls returned, and their writes were lost. The simula
 docs alone did, in 10 of 60,871 array stores under network cuts. No monitor promises to undo such a field, so now a
 living writer saves it as it is, and the rollback leaves alone what a living call has touched.
 
-## A footprint that was no prefix
+## A call chain that was no prefix
 
 One simulation seed in 100,000 (70182 at e410b6e) freed a lock while its thread still ran two hops away. The lock's node had
-remembered the footprint up to a re-entry of that lock. A re-entry ends without a message, so it went on naming a node
+remembered the call chain up to a re-entry of that lock. A re-entry ends without a message, so it went on naming a node
 that the thread had long left. When that node died, only the lock's node blamed it, and the members downstream had already
-reported to the barrier. A member now remembers the footprint only up to its outermost holds.
+reported to the barrier. A member now remembers the call chain only up to its outermost holds.

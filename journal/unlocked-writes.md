@@ -100,7 +100,7 @@ Patching a number into the saved bytes would make the counter's save cheap, and 
 ## Wrong guesses with the rule
 
 - *That walking an object's frames is rare.* A method that takes the monitor in a block is a call without it before and after. Each hold then
-  walked a hot object's 2,300 parked frames, which took 45% of its node on 100 machines. The cell now lists its few unsettled frames, and a watch begins at the first mark.
+  walked a hot object's 2,300 parked frames, which took 45% of its node on 100 machines. The object now lists its few unsettled frames, and a watch begins at the first mark.
 - *That an iterator changes the collection that was saved.* A `HashSet`'s changes the map inside it, which no saved state names.
 - *That tasks need no mark until a holder has started one.* A worker that a later holder started ran an earlier task as its own, and an acknowledged
   write was undone. Every task that another thread may pick up is now marked; the cost was not measured. Reading that mark as "in a task, but not forked" then took

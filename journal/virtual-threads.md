@@ -45,4 +45,4 @@ member would cost every call a message. Asking the head costs only the rare prog
 On 8 nodes in `peak` at 4,000 plans a second, a node had 12,753 parked frames on 8,760 threads. They took about 2.3 KB a frame, of which
 1.4 KB was stack. Freezing, thawing and tracing stacks took about 7% of the node's CPU, most of it on the JVM's slow path for a stack
 that the collector has seen. A parked call is 10 compiled frames, and 4 of those are the JDK's or the application's. The largest single cut
-in sight, the thread-local that finds a thread's strand, is 136 bytes a thread. It has since gone; see [the path of a call](call-path.md).
+in sight, the thread-local that finds a thread's segment, is 136 bytes a thread. It has since gone; see [the path of a call](call-path.md).

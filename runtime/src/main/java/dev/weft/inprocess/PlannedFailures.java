@@ -3,7 +3,7 @@ package dev.weft.inprocess;
 import dev.weft.model.Ref;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.ThreadRuntime;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;

@@ -6,9 +6,9 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.BodyFrames;
-import dev.weft.thread.ClassInits;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Frame;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.claims.Claim;
 import dev.weft.objects.shared.SharedType;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
 import dev.weft.values.naming.FormerNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;

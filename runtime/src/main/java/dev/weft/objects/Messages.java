@@ -3,7 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.task.Workers;
-import dev.weft.thread.OutOfMemory;
+import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;

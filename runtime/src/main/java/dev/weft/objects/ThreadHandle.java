@@ -2,9 +2,9 @@ package dev.weft.objects;
 
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.ClassInits;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Outcome;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Outcome;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

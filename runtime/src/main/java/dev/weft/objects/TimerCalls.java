@@ -12,9 +12,9 @@ import dev.weft.spi.SharedClasses;
 import dev.weft.spi.TimerOwner;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
-import dev.weft.thread.Barrier;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -126,11 +126,11 @@ final class TimerCalls {
             Field field =
                     Objects.requireNonNull(Callbacks.of(frame.body().getClass()).timersField());
             frame.reach(1L << SharedType.bit(field));
-            if (Barrier.isOn()) {
+            if (WriteBarrier.isOn()) {
                 Stores.before(timers);
             }
             store.run();
-            if (Barrier.isOnNow()) {
+            if (WriteBarrier.isOnNow()) {
                 Stores.after(timers);
             }
         }

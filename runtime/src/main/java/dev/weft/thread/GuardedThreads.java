@@ -6,6 +6,8 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.OutOfMemory;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
@@ -19,7 +21,8 @@ import java.lang.reflect.Method;
 
 /**
  * Keeps an {@link OutOfMemoryError} in the runtime's code from the application, which could catch it and go on. Each
- * method of the wrapper is {@code try { return runtime.method(…); } catch (OutOfMemoryError e) { inRuntime(e); throw e; }}.
+ * method of the wrapper is {@code try { return runtime.method(…); } catch (OutOfMemoryError e) { inRuntime(e); throw e;
+ * }}.
  *
  * <p>The wrapper is generated so that no method is ever left out. It is no {@code Proxy} because every call passes
  * through it.

@@ -1,7 +1,12 @@
 package dev.weft.thread;
 
 import dev.weft.loop.Loop;
-import dev.weft.thread.Message.ToHead;
+import dev.weft.thread.interrupt.HeadRequests;
+import dev.weft.thread.jvm.Permits;
+import dev.weft.thread.jvm.ThreadStatus;
+import dev.weft.thread.message.Message.ToHead;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +21,16 @@ public final class JavaThreads {
 
     /** Null if the thread's own methods tell the truth. If the head is on another member, this asks it. */
     public static @Nullable ThreadStatus status(Thread thread) {
-        Strand strand = thread == Thread.currentThread() ? null : Strands.of(thread);
-        if (strand == null) {
+        ThreadSegment segment = thread == Thread.currentThread() ? null : ThreadSegments.of(thread);
+        if (segment == null) {
             return null;
         }
         CompletableFuture<ThreadStatus> status;
-        try (var _ = strand.site.loop.lock()) {
-            if (strand.thread != thread || strand.death != null || !thread.isAlive()) {
+        try (var _ = segment.local.loop.lock()) {
+            if (segment.thread() != thread || segment.death() != null || !thread.isAlive()) {
                 return null;
             }
-            status = Wiring.of(strand).interrupts.requests.ask(strand);
+            status = Wiring.of(segment).interrupts.requests.ask(segment);
         }
         return status.join();
     }
@@ -35,19 +40,22 @@ public final class JavaThreads {
      * JDK's method it never fails, and so it waits only briefly for a head that is out of reach.
      */
     public static void interrupt(Thread thread) {
-        Strand strand = thread == Thread.currentThread() ? null : Strands.of(thread);
-        if (strand == null) {
+        ThreadSegment segment = thread == Thread.currentThread() ? null : ThreadSegments.of(thread);
+        if (segment == null) {
             thread.interrupt();
             return;
         }
         CompletableFuture<Void> over = new CompletableFuture<>();
-        try (var _ = strand.site.loop.lock()) {
-            if (strand.hasHead() || strand.calls.outcall == null || strand.thread != thread || strand.death != null) {
+        try (var _ = segment.local.loop.lock()) {
+            if (segment.hasHead()
+                    || segment.calls.outcall() == null
+                    || segment.thread() != thread
+                    || segment.death() != null) {
                 thread.interrupt();
                 return;
             }
-            Loop.Timer limit = strand.site.loop.schedule(HeadRequests.ANSWER_NANOS, () -> over.complete(null));
-            var _ = Wiring.of(strand).interrupts.follow(strand).whenComplete((_, _) -> {
+            Loop.Timer limit = segment.local.loop.schedule(HeadRequests.ANSWER_NANOS, () -> over.complete(null));
+            var _ = Wiring.of(segment).interrupts.follow(segment).whenComplete((_, _) -> {
                 limit.cancel();
                 over.complete(null);
             });
@@ -56,16 +64,16 @@ public final class JavaThreads {
     }
 
     public static void unpark(Thread thread) {
-        Strand strand = thread == Thread.currentThread() ? null : Strands.of(thread);
-        if (strand == null) {
+        ThreadSegment segment = thread == Thread.currentThread() ? null : ThreadSegments.of(thread);
+        if (segment == null) {
             Permits.give(thread);
             return;
         }
-        try (var _ = strand.site.loop.lock()) {
-            if (strand.hasHead() || strand.thread != thread || strand.death != null) {
+        try (var _ = segment.local.loop.lock()) {
+            if (segment.hasHead() || segment.thread() != thread || segment.death() != null) {
                 Permits.give(thread);
             } else {
-                Wiring.of(strand).interrupts.requests.receive(ToHead.unpark(strand.id));
+                Wiring.of(segment).interrupts.requests.receive(ToHead.unpark(segment.id));
             }
         }
     }

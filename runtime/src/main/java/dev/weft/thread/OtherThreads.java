@@ -4,6 +4,17 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.lifecycle.Joins;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.lifecycle.StartQueue;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Lifetime;
+import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -16,13 +27,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What a thread does to other threads, as {@link Threads} describes it. Each method may block, and runs without the lock. */
+/**
+ * What a thread does to other threads, as {@link Threads} describes it. Each method may block, and runs without the
+ * lock.
+ */
 final class OtherThreads {
     private final ThreadRuntime runtime;
-    private final CurrentSite current;
+    private final CurrentIncarnation current;
     private final Loop loop;
 
-    OtherThreads(ThreadRuntime runtime, CurrentSite current, Loop loop) {
+    OtherThreads(ThreadRuntime runtime, CurrentIncarnation current, Loop loop) {
         this.runtime = runtime;
         this.current = current;
         this.loop = loop;
@@ -33,14 +47,14 @@ final class OtherThreads {
     }
 
     Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
-        Strand caller = runtime.strand();
+        ThreadSegment caller = runtime.segment();
         return start(
                 (origin, _) -> origin.startStandIn(caller, name, task, encoder), () -> Origin.wasInterrupted(caller));
     }
 
     /** Makes one start. Under the lock. */
     private interface Start {
-        Life at(Origin origin, long triedNanos);
+        Lifetime at(Origin origin, long triedNanos);
     }
 
     private Outcome start(Start making, BooleanSupplier needsNoRoom) {
@@ -48,9 +62,9 @@ final class OtherThreads {
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            Function<Wiring, Life> start = wiring -> making.at(wiring.origin, tried);
-            Optional<Life> started = current.await(wiring ->
-                            wiring.origin.admits() ? Optional.of(start.apply(wiring)) : Optional.<Life>empty())
+            Function<Wiring, Lifetime> start = wiring -> making.at(wiring.origin, tried);
+            Optional<Lifetime> started = current.await(wiring ->
+                            wiring.origin.admits() ? Optional.of(start.apply(wiring)) : Optional.<Lifetime>empty())
                     .or(() -> startInTurn(asked, start, needsNoRoom));
             if (started.isPresent()) {
                 return started.get();
@@ -64,40 +78,41 @@ final class OtherThreads {
     }
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
-    private Optional<Life> startInTurn(long askedNanos, Function<Wiring, Life> start, BooleanSupplier needsNoRoom) {
+    private Optional<Lifetime> startInTurn(
+            long askedNanos, Function<Wiring, Lifetime> start, BooleanSupplier needsNoRoom) {
         StartQueue.Ticket ticket = null;
         try {
-            Strand strand = runtime.strand();
-            ticket = Wiring.of(strand).origin.waiting
-            .new Ticket(strand, askedNanos, () -> start.apply(Wiring.of(strand)));
-            strand.await(ticket.orAtOnceIf(needsNoRoom));
+            ThreadSegment segment = runtime.segment();
+            ticket = Wiring.of(segment).origin.waiting
+            .new Ticket(segment, askedNanos, () -> start.apply(Wiring.of(segment)));
+            segment.await(ticket.orAtOnceIf(needsNoRoom));
         } catch (ThreadFailedError e) {
-            if (ticket == null || ticket.life == null) {
+            if (ticket == null || ticket.lifetime() == null) {
                 beforeActingOnAnother();
                 return Optional.empty();
             }
         }
-        return Optional.ofNullable(ticket.life);
+        return Optional.ofNullable(ticket.lifetime());
     }
 
     void interrupt(ThreadId thread) {
-        Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.strand()) : Deps.NONE;
+        Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Deps.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
         awaitAnswer(current.await(wiring -> wiring.interrupts.send(thread, unsaved)));
     }
 
-    /** All that the strand may have seen of records that are not saved yet. A dead thread has no effect on others. */
-    private Deps unsavedOf(Strand strand) {
-        Frame frame = strand.frame;
+    /** All that the segment may have seen of records that are not saved yet. A dead thread has no effect on others. */
+    private Deps unsavedOf(ThreadSegment segment) {
+        Frame frame = segment.frame();
         if (frame != null) {
-            Wiring.of(strand).loans.awaitStamp(strand, frame.cell);
+            Wiring.of(segment).loans.awaitStamp(segment, frame.resident);
         }
         try (var _ = loop.lock()) {
-            strand.checkAlive();
-            Deps seen = strand.deps.union(strand.inherited);
-            return (frame == null ? seen : seen.union(frame.cell.seen).union(frame.cell.lent))
-                    .filter(Wiring.of(strand).ledger.unsaved);
+            segment.checkAlive();
+            Deps seen = segment.deps().union(segment.inherited());
+            return (frame == null ? seen : seen.union(frame.resident.deps()).union(frame.resident.runningDeps()))
+                    .filter(Wiring.of(segment).saveTracker.unsaved);
         }
     }
 
@@ -115,14 +130,14 @@ final class OtherThreads {
         Wiring here = current.await(wiring -> wiring);
         Joins.Query query = null;
         try {
-            Life local;
+            Lifetime own;
             try (var _ = loop.lock()) {
-                local = thread.origin() == here.site.self ? here.origin.find(thread) : null;
-                query = local == null ? here.joins.ask(thread, false) : null;
+                own = thread.origin() == here.local.self ? here.origin.find(thread) : null;
+                query = own == null ? here.joins.ask(thread, false) : null;
             }
             if (query == null) {
-                Objects.requireNonNull(local).await(nanos);
-                return local;
+                Objects.requireNonNull(own).await(nanos);
+                return own;
             }
             return outcome(thread, answer(query, nanos));
         } catch (ExecutionException e) {
@@ -149,7 +164,7 @@ final class OtherThreads {
     /** A dead thread has no effect on others, and a live one lets nothing unsaved escape to them. */
     private void beforeActingOnAnother() {
         if (runtime.isAttached()) {
-            runtime.strand().checkAlive();
+            runtime.segment().checkAlive();
             runtime.expose();
         }
     }
@@ -159,12 +174,12 @@ final class OtherThreads {
      * still has its lease after this long has seen every such view, so then the origin never was.
      */
     private void awaitViewOf(ThreadId thread) {
-        if (current.await(here -> here.site.view().epoch() < thread.origin())) {
-            Strand strand = runtime.strand();
-            long deadline = loop.nanoTime() + Limits.PATIENCE_NANOS;
-            strand.await(() -> {
-                strand.stall();
-                return strand.site.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
+        if (current.await(here -> here.local.view().epoch() < thread.origin())) {
+            ThreadSegment segment = runtime.segment();
+            long deadline = loop.nanoTime() + Limits.FAULT_TIMEOUT_NANOS;
+            segment.await(() -> {
+                segment.stall();
+                return segment.local.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
             });
         }
     }
@@ -195,8 +210,8 @@ final class OtherThreads {
 
     private static Outcome outcome(ThreadId thread, Reply reply) {
         return switch (reply.kind()) {
-            case DONE -> Life.ended(thread, null, null, reply.payload().length == 0 ? null : reply.payload());
-            case FAILED -> Life.ended(thread, null, new ThreadFailedError(reply.text()), null);
+            case DONE -> Lifetime.ended(thread, null, null, reply.payload().length == 0 ? null : reply.payload());
+            case FAILED -> Lifetime.ended(thread, null, new ThreadFailedError(reply.text()), null);
             case REFUSED, MOVED -> throw new RefusedError(reply.text());
         };
     }

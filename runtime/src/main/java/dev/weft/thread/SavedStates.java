@@ -4,6 +4,14 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.placement.ShardMap;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.change.History;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -44,7 +52,7 @@ public final class SavedStates {
         return ask(Op.HAS_CLASS, 0, storedName.getBytes(StandardCharsets.UTF_8)).yes();
     }
 
-    /** Passes on every object as it was at one moment during the call; see {@link Exports}. One at a time. */
+    /** Passes on every object as it was at one moment during the call; see {@link BackupExports}. One at a time. */
     public void export(Consumer<SavedState> sink) {
         cut();
         for (int shard = 0, shards = shards(); shard < shards; shard++) {
@@ -98,22 +106,23 @@ public final class SavedStates {
 
     /** Turns stored values into plain states, once the fate of all that they depend on is known. */
     private List<SavedState> withoutVoidVersions(List<SavedState> stored) {
-        Strand strand = runtime.strand();
-        Ledger ledger = Wiring.of(strand).ledger;
+        ThreadSegment segment = runtime.segment();
+        SaveTracker saveTracker = Wiring.of(segment).saveTracker;
         List<History> histories;
-        try (var _ = strand.site.loop.lock()) {
+        try (var _ = segment.local.loop.lock()) {
             histories = stored.stream()
-                    .map(value -> History.decode(value.state(), ledger.unsaved))
+                    .map(value -> History.decode(value.state(), saveTracker.unsaved))
                     .toList();
         }
         Deps all = histories.stream().map(History::recorded).reduce(Deps.NONE, Deps::union);
-        Deps.Filter open = (shard, stamp) -> ledger.unsaved.keeps(shard, stamp) && !ledger.lost.keeps(shard, stamp);
-        strand.await(() -> ledger.decided(strand, all.filter(open)));
-        try (var _ = strand.site.loop.lock()) {
+        Deps.Filter open =
+                (shard, stamp) -> saveTracker.unsaved.keeps(shard, stamp) && !saveTracker.lost.keeps(shard, stamp);
+        segment.await(() -> saveTracker.decided(segment, all.filter(open)));
+        try (var _ = segment.local.loop.lock()) {
             return IntStream.range(0, stored.size())
                     .mapToObj(i -> new SavedState(
                             stored.get(i).ref(),
-                            histories.get(i).without(ledger.lost).state()))
+                            histories.get(i).without(saveTracker.lost).state()))
                     .toList();
         }
     }
@@ -133,8 +142,8 @@ public final class SavedStates {
     }
 
     private Reply ask(Op op, int shard, byte[] payload) {
-        Strand strand = runtime.strand();
-        Reply reply = Wiring.of(strand).calls.perform(strand, op, Ref.of("", Integer.toString(shard)), payload);
+        ThreadSegment segment = runtime.segment();
+        Reply reply = Wiring.of(segment).calls.perform(segment, op, Ref.of("", Integer.toString(shard)), payload);
         if (reply.kind() == Reply.Kind.FAILED) {
             throw new ThreadFailedError(reply.text());
         }
@@ -142,9 +151,9 @@ public final class SavedStates {
     }
 
     private ShardMap map() {
-        Site site = runtime.strand().site;
-        try (var _ = site.loop.lock()) {
-            return site.view().shards();
+        LocalMember local = runtime.segment().local;
+        try (var _ = local.loop.lock()) {
+            return local.view().shards();
         }
     }
 }

@@ -3,6 +3,9 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerClock;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.state.ThreadSegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -10,10 +13,10 @@ import java.util.Objects;
 /** What a unit test may do to a runtime that is alone in its cluster. */
 public final class TestControls {
     private final ThreadRuntime runtime;
-    private final CurrentSite current;
+    private final CurrentIncarnation current;
     private final TimerClock clock;
 
-    TestControls(ThreadRuntime runtime, CurrentSite current, TimerClock clock) {
+    TestControls(ThreadRuntime runtime, CurrentIncarnation current, TimerClock clock) {
         this.runtime = runtime;
         this.current = current;
         this.clock = clock;
@@ -21,30 +24,32 @@ public final class TestControls {
 
     /** Declares the calling thread dead, as a fault would, and gives the error for it to throw. */
     public ThreadFailedError fail(String reason) {
-        Strand strand = runtime.strand();
-        return strand.failure(current.await(_ -> {
-            strand.kill(reason);
-            return Objects.requireNonNull(strand.death);
+        ThreadSegment segment = runtime.segment();
+        return segment.failure(current.await(_ -> {
+            segment.kill(reason);
+            return Objects.requireNonNull(segment.death());
         }));
     }
 
     /**
-     * Waits until the writes of dead threads are undone, so that a test does not race with that. A thread that is inside
-     * an object does not wait, since the undoing may need it to go on; and nobody waits long for one that is stuck.
+     * Waits until the writes of dead threads are undone, so that a test does not race with that. A thread that is
+     * inside an object does not wait, since the undoing may need it to go on; and nobody waits long for one that is
+     * stuck.
      */
     public void awaitUndoing() {
-        Strand self = runtime.strand();
+        ThreadSegment self = runtime.segment();
         for (long waited = 0; waited < Limits.STUCK_NANOS * 4; waited += Limits.MILLI) {
             if (current.await(wiring ->
-                    self.isInside() || wiring.strands.values().stream().noneMatch(TestControls::isDeadOrUndoing))) {
+                    self.isInside() || wiring.segments.values().stream().noneMatch(TestControls::isDeadOrUndoing))) {
                 return;
             }
             self.pause(Limits.MILLI);
         }
     }
 
-    private static boolean isDeadOrUndoing(Strand strand) {
-        return strand.death != null || (strand.life != null && Origin.CHORE.equals(strand.life.name));
+    private static boolean isDeadOrUndoing(ThreadSegment segment) {
+        return segment.death() != null
+                || (segment.lifetime() != null && Origin.INTERNAL_NAME.equals(segment.lifetime().name));
     }
 
     /** See {@link dev.weft.TestSession#advanceTimers}. */

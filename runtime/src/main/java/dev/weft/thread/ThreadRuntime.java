@@ -10,6 +10,20 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.replication.Shards;
 import dev.weft.spi.TimerClock;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.MonitorNames;
+import dev.weft.thread.call.BodyMaker;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -22,7 +36,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The thread runtime of one process, across its incarnations. */
+/**
+ * The thread runtime of one process, across its incarnations. Each method finds the calling Java thread's segment, and
+ * hands the work to a part of that segment's own incarnation.
+ */
 public final class ThreadRuntime implements Threads {
     /** A chain that stays on one node never parks, so it yields this often to move its frames off the carrier. */
     private static final int CALLS_BEFORE_YIELD = 64;
@@ -30,8 +47,8 @@ public final class ThreadRuntime implements Threads {
     private final Loop loop;
     private final Membership membership;
 
-    private final CurrentStrand strands;
-    private final CurrentSite current;
+    private final CurrentSegment segments;
+    private final CurrentIncarnation current;
     private final OtherThreads others;
     private final TimerClock timerClock = new TimerClock();
 
@@ -53,8 +70,8 @@ public final class ThreadRuntime implements Threads {
 
         this.loop = loop;
         this.membership = membership;
-        this.current = new CurrentSite(loop);
-        this.strands = new CurrentStrand(loop, current, loader);
+        this.current = new CurrentIncarnation(loop);
+        this.segments = new CurrentSegment(loop, current, loader);
 
         this.others = new OtherThreads(this, current, loop);
         Application app = application.apply(this);
@@ -63,8 +80,8 @@ public final class ThreadRuntime implements Threads {
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {
-                Site site = new Site(loop, links, membership, shards, monitorNames);
-                current.begin(new Wiring(site, app, timerClock, strands::newThread));
+                LocalMember local = new LocalMember(loop, links, membership, shards, monitorNames);
+                current.begin(new Wiring(local, app, timerClock, segments::newThread));
             }
 
             @Override
@@ -74,7 +91,7 @@ public final class ThreadRuntime implements Threads {
 
             @Override
             public void leaseRegained() {
-                current.ifPresent(wiring -> wiring.site.wakeStalled());
+                current.ifPresent(wiring -> wiring.local.wakeStalled());
             }
 
             @Override
@@ -128,8 +145,8 @@ public final class ThreadRuntime implements Threads {
     public boolean isIdle() {
         Wiring wiring = current.get();
         return wiring == null
-                || wiring.strands.values().stream()
-                        .noneMatch(strand -> strand.isInside() || strand.monitors.held != null);
+                || wiring.segments.values().stream()
+                        .noneMatch(segment -> segment.isInside() || segment.monitors.held() != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
@@ -145,75 +162,76 @@ public final class ThreadRuntime implements Threads {
     /** Answers the questions of tools, while this process is a member. */
     public Witness witness() {
         return (query, answer) -> {
-            current.ifPresent(wiring -> wiring.census.answer(query, answer));
+            current.ifPresent(wiring -> wiring.queries.answer(query, answer));
             return current.get() != null;
         };
     }
 
     /** Whether the calling Java thread is a logical thread already. */
     boolean isAttached() {
-        return strands.get() != null;
+        return segments.get() != null;
     }
 
-    Strand strand() {
-        return strands.require();
+    ThreadSegment segment() {
+        return segments.require();
     }
 
-    private static Reply perform(Strand strand, Op op, Ref ref, byte[] payload) {
-        return Wiring.of(strand).calls.perform(strand, op, ref, payload);
+    private static Reply perform(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        return Wiring.of(segment).calls.perform(segment, op, ref, payload);
     }
 
     private Reply useMonitor(Op op, Ref ref, byte[] payload) {
-        Strand strand = strand();
-        return Wiring.of(strand).holds.use(strand, op, ref, payload);
+        ThreadSegment segment = segment();
+        return Wiring.of(segment).blocks.use(segment, op, ref, payload);
     }
 
     @Override
     public @Nullable Frame frame() {
-        Strand strand = strands.get();
-        return strand == null ? null : strand.frame;
+        ThreadSegment segment = segments.get();
+        return segment == null ? null : segment.frame();
     }
 
     @Override
     public boolean isOutside() {
-        Strand strand = strands.get();
-        return strand == null || (strand.life != null && strand.filling == null && strand.snapshots == 0);
+        ThreadSegment segment = segments.get();
+        return segment == null
+                || (segment.lifetime() != null && segment.loadingHere() == null && segment.snapshots() == 0);
     }
 
     @Override
     public byte[] call(Ref target, byte[] request) {
-        Strand strand = prepareCall(target);
-        strand.stack.enterCall();
+        ThreadSegment segment = prepareCall(target);
+        segment.stack.enterCall();
         try {
-            return Wiring.of(strand).taskCalls.call(strand, target, request);
+            return Wiring.of(segment).taskCalls.call(segment, target, request);
         } finally {
-            strand.stack.leaveCall();
+            segment.stack.leaveCall();
         }
     }
 
-    private Strand prepareCall(Ref target) {
-        Strand strand = strand();
-        if (strand.stack.depth() >= Limits.CALL_DEPTH) {
+    private ThreadSegment prepareCall(Ref target) {
+        ThreadSegment segment = segment();
+        if (segment.stack.depth() >= Limits.CALL_DEPTH) {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
-        strand.checkAlive();
-        BodyMaker.calling(strand);
-        if (strand.stack.depth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
+        segment.checkAlive();
+        BodyMaker.calling(segment);
+        if (segment.stack.depth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
-        return strand;
+        return segment;
     }
 
     @Override
     public @Nullable Frame visit(Ref ref, Object body) {
         TaskGroup.refuseIfUndone(ref);
-        Strand strand = strand();
-        return Wiring.of(strand).taskFrames.begin(strand, ref, body);
+        ThreadSegment segment = segment();
+        return Wiring.of(segment).taskFrames.begin(segment, ref, body);
     }
 
     @Override
     public void leave(Frame visit) {
-        Wiring.of(visit.strand).taskFrames.end(visit);
+        Wiring.of(visit.segment).taskFrames.end(visit);
     }
 
     @Override
@@ -221,22 +239,22 @@ public final class ThreadRuntime implements Threads {
         if (ClassInits.isRunning(Thread.currentThread())) {
             return List.of(); // what a class starts for itself belongs to no hold that happened to load it
         }
-        Strand strand = strands.get();
-        return strand == null
+        ThreadSegment segment = segments.get();
+        return segment == null
                 ? TaskGroup.forNewTask(null, joinsConstructor)
-                : Wiring.of(strand).taskCalls.groupsForTask(strand, joinsConstructor);
+                : Wiring.of(segment).taskCalls.groupsForTask(segment, joinsConstructor);
     }
 
     @Override
     public void enter(Ref ref) {
-        Strand strand = strand();
-        Wiring.of(strand).holds.enter(strand, ref);
+        ThreadSegment segment = segment();
+        Wiring.of(segment).blocks.enter(segment, ref);
     }
 
     @Override
     public void exit(Ref ref) {
-        Strand strand = Objects.requireNonNull(strands.get());
-        Wiring.of(strand).holds.exit(strand, ref);
+        ThreadSegment segment = Objects.requireNonNull(segments.get());
+        Wiring.of(segment).blocks.exit(segment, ref);
     }
 
     @Override
@@ -248,20 +266,20 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void signal(Ref ref, boolean all) {
-        Strand strand = strand();
-        Wiring.of(strand).holds.signal(strand, ref, all);
+        ThreadSegment segment = segment();
+        Wiring.of(segment).blocks.signal(segment, ref, all);
     }
 
     @Override
     public boolean holds(Ref ref) {
-        Strand strand = strands.get();
-        return strand != null && strand.holder(ref) != 0;
+        ThreadSegment segment = segments.get();
+        return segment != null && segment.holdingMember(ref) != 0;
     }
 
     @Override
     public boolean holdsAny() {
-        Strand strand = strands.get();
-        return strand != null && (strand.monitors.held != null || strand.monitors.remoteHolds != null);
+        ThreadSegment segment = segments.get();
+        return segment != null && (segment.monitors.held() != null || segment.monitors.remoteHolds() != null);
     }
 
     @Override
@@ -274,31 +292,31 @@ public final class ThreadRuntime implements Threads {
     public void locking() {
         Frame frame = frame();
         if (frame != null) {
-            frame.strand.step();
+            frame.segment.checkStack();
         }
     }
 
     @Override
     public void checkpoint() {
-        Strand strand = strands.get();
-        if (strand != null && strand.death == null) {
+        ThreadSegment segment = segments.get();
+        if (segment != null && segment.death() == null) {
             try {
-                Wiring.of(strand).unlocked.checkpoint(strand);
-                strand.resume();
+                Wiring.of(segment).unlocked.checkpoint(segment);
+                segment.resume();
             } catch (ThreadFailedError e) {
-                Objects.requireNonNull(strand.death).postponeError(); // let it unlock; its next poll or call throws
+                Objects.requireNonNull(segment.death()).postponeError(); // let it unlock; its next poll or call throws
             }
         }
     }
 
     @Override
     public void pin(int change) {
-        Strand strand = strands.get();
-        if (strand != null) {
+        ThreadSegment segment = segments.get();
+        if (segment != null) {
             try (var _ = loop.lock()) {
-                strand.ownLocks().count(change);
-                if (strand.locks.held() <= 0) {
-                    Wiring.of(strand).cells.unpinAll(strand);
+                segment.ownLocks().count(change);
+                if (segment.locks().held() <= 0) {
+                    Wiring.of(segment).residents.unpinAll(segment);
                 }
             }
         }
@@ -306,30 +324,30 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void poll() {
-        strands.poll();
+        segments.poll();
     }
 
     @Override
     public void pollInHandler() {
-        strands.pollInHandler();
+        segments.pollInHandler();
     }
 
     @Override
     public void expose() {
         Frame frame = frame();
         if (frame != null && !frame.isExposed()) {
-            Wiring.of(frame.strand).causality.expose(frame);
+            Wiring.of(frame.segment).causality.expose(frame);
         }
     }
 
     @Override
     public <T extends @Nullable Object> T aside(Supplier<T> observer) {
-        return strands.aside(observer);
+        return segments.aside(observer);
     }
 
     @Override
     public byte[] callExisting(Ref target, byte[] request) {
-        return perform(strand(), Op.INVOKE_EXISTING, target, request).payload();
+        return perform(segment(), Op.INVOKE_EXISTING, target, request).payload();
     }
 
     @Override
@@ -339,8 +357,8 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void keepWakeUp(WakeUpKey key) {
-        Strand strand = strand();
-        Wiring.of(strand).wakeUps.change(strand, Op.KEEP_WAKE_UPS, List.of(key));
+        ThreadSegment segment = segment();
+        Wiring.of(segment).wakeUps.change(segment, Op.KEEP_WAKE_UPS, List.of(key));
     }
 
     @Override
@@ -350,20 +368,20 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public boolean exists(Ref ref) {
-        return perform(strand(), Op.EXISTS, ref, Reply.EMPTY).yes();
+        return perform(segment(), Op.EXISTS, ref, Reply.EMPTY).yes();
     }
 
     @Override
     public boolean delete(Ref ref) {
-        return perform(strand(), Op.DELETE, ref, Reply.EMPTY).yes();
+        return perform(segment(), Op.DELETE, ref, Reply.EMPTY).yes();
     }
 
     @Override
     public List<Ref> refs(String type) {
-        Strand strand = strand();
+        ThreadSegment segment = segment();
         List<Ref> refs = new ArrayList<>();
         for (int shard = 0; shard == 0 || shard < shardCount(); ) {
-            Reply reply = perform(strand, Op.LIST, Ref.of(type, Integer.toString(shard)), Reply.EMPTY);
+            Reply reply = perform(segment, Op.LIST, Ref.of(type, Integer.toString(shard)), Reply.EMPTY);
             if (reply.kind() == Reply.Kind.DONE) {
                 for (In in = new In(reply.payload()); in.remaining() > 0; ) {
                     refs.add(Ref.read(in));
@@ -382,7 +400,7 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public ThreadId current() {
-        return strand().id;
+        return segment().id;
     }
 
     @Override

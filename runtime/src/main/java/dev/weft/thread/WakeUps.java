@@ -6,6 +6,15 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerClock;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.Calls;
+import dev.weft.thread.lifecycle.Joins;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.TimerHost;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.timers.WakeUpKey;
@@ -18,67 +27,67 @@ import org.jspecify.annotations.Nullable;
 final class WakeUps implements TimerHost {
     final TimerScheduler scheduler;
 
-    private final Site site;
+    private final LocalMember local;
     private final Application app;
     private final Origin origin;
     private final Joins joins;
     private final Calls calls;
 
-    WakeUps(Site site, Application app, Origin origin, Joins joins, Calls calls, TimerClock clock) {
-        this.site = site;
+    WakeUps(LocalMember local, Application app, Origin origin, Joins joins, Calls calls, TimerClock clock) {
+        this.local = local;
         this.app = app;
         this.origin = origin;
         this.joins = joins;
         this.calls = calls;
-        this.scheduler = new TimerScheduler(site.loop, clock::nowMillis, this);
+        this.scheduler = new TimerScheduler(local.loop, clock::nowMillis, this);
     }
 
     void serving(int shard) {
-        scheduler.serving(shard, site.shards().read(shard, WakeUpKey.FLAG) != null);
+        scheduler.serving(shard, local.shards().read(shard, WakeUpKey.FLAG) != null);
     }
 
     @Override
     public List<Ref> keys(int shard, int part, int parts) {
-        return site.shards().refs(shard, WakeUpKey.FLAG.bytes(), part, parts);
+        return local.shards().refs(shard, WakeUpKey.FLAG.bytes(), part, parts);
     }
 
     /** Writes or deletes keys that are all of one shard, on its primary. */
-    void change(Strand strand, Op op, List<WakeUpKey> keys) {
+    void change(ThreadSegment segment, Op op, List<WakeUpKey> keys) {
         Out payload = new Out();
         keys.forEach(key -> key.toRef().write(payload));
         int shard;
-        try (var _ = site.loop.lock()) {
-            shard = keys.getFirst().object().shard(site.view().shards().count());
+        try (var _ = local.loop.lock()) {
+            shard = keys.getFirst().object().shard(local.view().shards().count());
         }
         Ref target = Ref.of("", Integer.toString(shard));
-        long deadline = site.loop.nanoTime() + Limits.PATIENCE_NANOS;
+        long deadline = local.loop.nanoTime() + Limits.FAULT_TIMEOUT_NANOS;
         // This node answers so while it serves the shard but takes no writes.
-        while (calls.perform(strand, op, target, payload.toBytes()).kind() == Reply.Kind.MOVED) {
-            if (site.loop.nanoTime() - deadline > 0) {
-                try (var _ = site.loop.lock()) {
-                    strand.kill(
+        while (calls.perform(segment, op, target, payload.toBytes()).kind() == Reply.Kind.MOVED) {
+            if (local.loop.nanoTime() - deadline > 0) {
+                try (var _ = local.loop.lock()) {
+                    segment.kill(
                             "a timer of " + keys.getFirst().object() + " cannot be saved: too few copies take writes");
                 }
             }
-            strand.pause(Limits.MILLI);
+            segment.pause(Limits.MILLI);
         }
     }
 
     @Override
     public boolean serves(int shard) {
-        return site.serves(shard);
+        return local.serves(shard);
     }
 
     @Override
     public ThreadId start(String name, Consumer<Visit> body) {
-        return origin.chore(name, strand -> body.accept(new Visitor(strand))).id;
+        return origin.startInternal(name, segment -> body.accept(new Visitor(segment))).id;
     }
 
     private final class Visitor implements Visit {
-        private final Strand strand;
+        private final ThreadSegment segment;
 
-        Visitor(Strand strand) {
-            this.strand = strand;
+        Visitor(ThreadSegment segment) {
+            this.segment = segment;
         }
 
         @Override
@@ -88,23 +97,25 @@ final class WakeUps implements TimerHost {
 
         @Override
         public void drop(List<WakeUpKey> keys) {
-            change(strand, Op.DROP_WAKE_UPS, keys);
+            change(segment, Op.DROP_WAKE_UPS, keys);
         }
     }
 
     @Override
     public Runnable onEnd(ThreadId thread, Runnable action) {
         EndWatch watch = new EndWatch(thread, action);
-        if (site.view().epoch() < thread.origin()) {
+        if (local.view().epoch() < thread.origin()) {
             // An ID from outside may be ahead of the view, and its origin would pass for evicted.
-            watch.delay = site.loop.schedule(Limits.PATIENCE_NANOS, () -> watch.ask(false));
+            watch.delay = local.loop.schedule(Limits.FAULT_TIMEOUT_NANOS, () -> watch.ask(false));
         } else {
             watch.ask(false);
         }
         return watch::cancel;
     }
 
-    /** A join is answered as soon as the origin is evicted. The thread may run until it is fenced, which a probe awaits. */
+    /**
+     * A join is answered as soon as the origin is evicted. The thread may run until it is fenced, which a probe awaits.
+     */
     private final class EndWatch {
         private final ThreadId thread;
         private final Runnable action;
@@ -121,8 +132,8 @@ final class WakeUps implements TimerHost {
             query = asked;
             // The loop runs what follows, since a failure in a stage of a future would go unseen.
             var _ = asked.reply()
-                    .thenRun(
-                            () -> site.loop.execute(!probe && site.isGone(thread.origin()) ? () -> ask(true) : action));
+                    .thenRun(() ->
+                            local.loop.execute(!probe && local.isGone(thread.origin()) ? () -> ask(true) : action));
         }
 
         void cancel() {

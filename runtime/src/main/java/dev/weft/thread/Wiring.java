@@ -5,22 +5,75 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.spi.TimerClock;
-import dev.weft.thread.Message.AskBusy;
-import dev.weft.thread.Message.AskSaved;
-import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Dead;
-import dev.weft.thread.Message.Interrupt;
-import dev.weft.thread.Message.Join;
-import dev.weft.thread.Message.Joined;
-import dev.weft.thread.Message.LoanClaim;
-import dev.weft.thread.Message.LoanClaimed;
-import dev.weft.thread.Message.LoanWrite;
-import dev.weft.thread.Message.LoanWritten;
-import dev.weft.thread.Message.Raised;
-import dev.weft.thread.Message.Return;
-import dev.weft.thread.Message.Stopped;
-import dev.weft.thread.Message.TellSaved;
-import dev.weft.thread.Message.Unjoin;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.Arrivals;
+import dev.weft.thread.call.BodyMaker;
+import dev.weft.thread.call.Calls;
+import dev.weft.thread.call.Deletions;
+import dev.weft.thread.call.Entries;
+import dev.weft.thread.call.Frames;
+import dev.weft.thread.call.HeadMoves;
+import dev.weft.thread.call.IncomingCalls;
+import dev.weft.thread.call.Invocations;
+import dev.weft.thread.call.LargeTransfers;
+import dev.weft.thread.call.Operations;
+import dev.weft.thread.call.Owners;
+import dev.weft.thread.call.ShardOperations;
+import dev.weft.thread.call.SynchronizedBlocks;
+import dev.weft.thread.call.TaskCalls;
+import dev.weft.thread.call.TaskFrames;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.causality.SaveNotices;
+import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.change.ContainerUpdate;
+import dev.weft.thread.deadline.Deadlines;
+import dev.weft.thread.deadline.Heartbeats;
+import dev.weft.thread.deadline.PauseDetector;
+import dev.weft.thread.fencing.Failovers;
+import dev.weft.thread.fencing.Fencing;
+import dev.weft.thread.fencing.Repairs;
+import dev.weft.thread.fencing.Rollbacks;
+import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.lifecycle.Joins;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.AskBusy;
+import dev.weft.thread.message.Message.AskSaved;
+import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Message.Dead;
+import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Message.Join;
+import dev.weft.thread.message.Message.Joined;
+import dev.weft.thread.message.Message.LoanClaim;
+import dev.weft.thread.message.Message.LoanClaimed;
+import dev.weft.thread.message.Message.LoanWrite;
+import dev.weft.thread.message.Message.LoanWritten;
+import dev.weft.thread.message.Message.Raised;
+import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Message.Stopped;
+import dev.weft.thread.message.Message.TellSaved;
+import dev.weft.thread.message.Message.Unjoin;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.metrics.QueueReports;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.save.ChangeWatcher;
+import dev.weft.thread.save.ContainerUpdates;
+import dev.weft.thread.save.Restorer;
+import dev.weft.thread.save.Saves;
+import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import dev.weft.thread.state.Upcalls;
+import dev.weft.thread.tools.ThreadQueries;
 import dev.weft.timers.TimerScheduler;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +84,11 @@ import org.jspecify.annotations.Nullable;
  * later, it does so through a function or through {@link Upcalls}, and all those calls are at the end of this class.
  */
 final class Wiring implements Upcalls {
-    final Site site;
-    final Strands strands;
-    final Ledger ledger;
+    final LocalMember local;
+    final ThreadSegments segments;
+    final SaveTracker saveTracker;
     final Causality causality;
-    final Cells cells;
+    final ResidentObjects residents;
     final Loans loans;
     final UnlockedWrites unlocked;
     final Origin origin;
@@ -43,89 +96,94 @@ final class Wiring implements Upcalls {
     final Interrupts interrupts;
     final TaskCalls taskCalls;
     final TaskFrames taskFrames;
-    final Census census;
+    final ThreadQueries queries;
     final Calls calls;
-    final Holds holds;
+    final SynchronizedBlocks blocks;
     final WakeUps wakeUps;
 
     private final SaveNotices notices;
-    private final Exports exports;
-    private final Watches watches;
-    private final Updates updates;
+    private final BackupExports exports;
+    private final ChangeWatcher watcher;
+    private final ContainerUpdates updates;
     private final Saves saves;
-    private final Pulse pulse;
+    private final PauseDetector pauses;
     private final Deadlines deadlines;
     private final Heartbeats heartbeats;
-    private final Fence fence;
+    private final Fencing fencing;
     private final Repairs repairs;
     private final Failovers failovers;
-    private final Pieces pieces;
+    private final LargeTransfers transfers;
     private final Arrivals arrivals;
     private boolean ticking;
 
-    Wiring(Site site, Application app, TimerClock clock, BiFunction<Strand, Runnable, Thread> javaThreads) {
-        Loop loop = site.loop;
-        this.site = site;
-        strands = new Strands(site, this, javaThreads);
+    Wiring(
+            LocalMember local,
+            Application app,
+            TimerClock clock,
+            BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
+        Loop loop = local.loop;
+        this.local = local;
+        segments = new ThreadSegments(local, this, javaThreads);
 
-        ledger = new Ledger(site);
-        notices = new SaveNotices(loop, ledger);
-        causality = new Causality(site, ledger, notices, this::repair);
+        saveTracker = new SaveTracker(local);
+        notices = new SaveNotices(loop, saveTracker);
+        causality = new Causality(local, saveTracker, notices, this::repair);
 
-        exports = new Exports(site);
-        ShardWriter writer = new ShardWriter(site, exports, causality);
-        cells = new Cells(site, app, ledger, causality, this::giveBack);
-        loans = new Loans(site, cells, causality, writer, this::reportToBarrier);
+        exports = new BackupExports(local);
+        ShardWriter writer = new ShardWriter(local, exports, causality);
+        residents = new ResidentObjects(local, app, saveTracker, causality, this::giveBack);
+        loans = new Loans(local, residents, causality, writer, this::reportToBarrier);
 
-        QueueReports queueReports = new QueueReports(loop, (to, report) -> site.send(to, Links.Lane.URGENT, report));
-        Meters meters = new Meters(site, strands, cells, queueReports, this::timers);
+        QueueReports queueReports = new QueueReports(loop, (to, report) -> local.send(to, Links.Lane.URGENT, report));
+        Meters meters = new Meters(local, segments, residents, queueReports, this::timers);
 
-        watches = new Watches(loop, app);
-        updates = new Updates(site, app, cells);
-        Undoing undoing = new Undoing(site, app, cells);
-        saves = new Saves(site, app, causality, writer, loans, undoing);
-        unlocked = new UnlockedWrites(site, app, saves, undoing, meters);
-        Monitors monitors = new Monitors(site, cells, causality, saves, unlocked, meters, this::isStuckIn);
+        watcher = new ChangeWatcher(loop, app);
+        updates = new ContainerUpdates(local, app, residents);
+        Restorer restorer = new Restorer(local, app, residents);
+        saves = new Saves(local, app, causality, writer, loans, restorer);
+        unlocked = new UnlockedWrites(local, app, saves, restorer, meters);
+        Monitors monitors = new Monitors(local, residents, causality, saves, unlocked, meters, this::isStuckIn);
 
-        origin = new Origin(site, strands, cells, meters);
-        joins = new Joins(site, strands);
+        origin = new Origin(local, segments, residents, meters);
+        joins = new Joins(local, segments);
 
-        pulse = new Pulse(loop.nanoTime());
-        deadlines = new Deadlines(site, strands, pulse);
-        heartbeats = new Heartbeats(site, strands, cells, pulse, deadlines);
-        interrupts = new Interrupts(site, strands, deadlines, meters::interrupted);
+        pauses = new PauseDetector(loop.nanoTime());
+        deadlines = new Deadlines(local, segments, pauses);
+        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines);
+        interrupts = new Interrupts(local, segments, deadlines, meters::interrupted);
 
-        Rollbacks rollbacks = new Rollbacks(site, cells, monitors, undoing, origin);
-        fence = new Fence(site, strands, interrupts, rollbacks, origin, loans);
-        repairs = new Repairs(ledger, causality, cells, rollbacks);
-        failovers = new Failovers(site, cells, loans, fence);
+        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, origin);
+        fencing = new Fencing(local, segments, interrupts, rollbacks, origin, loans);
+        repairs = new Repairs(saveTracker, causality, residents, rollbacks);
+        failovers = new Failovers(local, residents, loans, fencing);
 
-        pieces = new Pieces(loop, site, strands, member -> site.expelled() != null || site.isGone(member));
+        transfers =
+                new LargeTransfers(loop, local, segments, member -> local.expelled() != null || local.isGone(member));
         ShardOperations shardOperations =
-                new ShardOperations(site, app, cells, loans, exports, writer, this::wakeUpAdded);
-        Frames frames = new Frames(app, cells, loans, unlocked, rollbacks, meters);
-        Entries entries = new Entries(causality, monitors, unlocked, new BodyMaker(site, app, saves, frames));
-        Invocations invocations = new Invocations(app, entries, frames, monitors, saves, strands, undoing);
+                new ShardOperations(local, app, residents, loans, exports, writer, this::wakeUpAdded);
+        Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
+        Entries entries = new Entries(causality, monitors, unlocked, new BodyMaker(local, app, saves, frames));
+        Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer);
         Operations operations =
                 new Operations(invocations, new Deletions(monitors, saves), entries, frames, monitors, shardOperations);
-        Heads heads = new Heads(site, ledger, causality, notices, heartbeats, interrupts, fence);
-        Owners owners = new Owners(site, cells, loans, fence::isLockedByStuck);
+        HeadMoves heads = new HeadMoves(local, saveTracker, causality, notices, heartbeats, interrupts, fencing);
+        Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
         IncomingCalls incoming =
-                new IncomingCalls(app, strands, owners, heads, pieces, operations, joins, queueReports);
-        arrivals = new Arrivals(site, strands, heads, pieces, incoming);
-        calls = new Calls(site, app, owners, heads, pieces, frames, operations, incoming);
+                new IncomingCalls(app, segments, owners, heads, transfers, operations, joins, queueReports);
+        arrivals = new Arrivals(local, segments, heads, transfers, incoming);
+        calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
         taskCalls = new TaskCalls(calls);
-        taskFrames = new TaskFrames(cells, loans, unlocked, entries, frames);
-        census = new Census(loop, strands, meters, interrupts);
-        holds = new Holds(loop, calls, monitors, unlocked);
+        taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames);
+        queries = new ThreadQueries(loop, segments, meters, interrupts);
+        blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
 
-        wakeUps = new WakeUps(site, app, origin, joins, calls, clock);
-        fence.viewChanged(site.view());
+        wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
+        fencing.viewChanged(local.view());
     }
 
-    /** The wiring of the strand's own incarnation, which may be over. */
-    static Wiring of(Strand strand) {
-        return (Wiring) strand.upcalls;
+    /** The wiring of the segment's own incarnation, which may be over. */
+    static Wiring of(ThreadSegment segment) {
+        return (Wiring) segment.upcalls;
     }
 
     // Events
@@ -134,14 +192,14 @@ final class Wiring implements Upcalls {
     void serving(int shard, byte @Nullable [] note) {
         causality.serving(shard);
         loans.serving(shard, note);
-        ledger.advanced(shard);
+        saveTracker.advanced(shard);
         wakeUps.serving(shard);
-        site.wakeStalled();
+        local.wakeStalled();
     }
 
     /** More of a shard that this node serves is saved. */
     void saved(int shard) {
-        ledger.advanced(shard);
+        saveTracker.advanced(shard);
         saves.wakeCongested();
     }
 
@@ -150,14 +208,14 @@ final class Wiring implements Upcalls {
         switch (message) {
             case Call call -> arrivals.called(from, call);
             case Return returned -> arrivals.returned(from, returned);
-            case Message.Piece piece -> pieces.receive(from, piece);
-            case Message.PieceTaken _ -> pieces.taken(from);
+            case Message.Piece piece -> transfers.receive(from, piece);
+            case Message.PieceTaken _ -> transfers.taken(from);
             case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);
             case Message.Ping _ -> heartbeats.asked(from);
             case Message.Unserved unserved -> deadlines.told(unserved);
             case Message.Queued queued -> origin.queued(queued.millis());
-            case AskSaved ask -> ledger.asked(from, ask);
-            case TellSaved tell -> ledger.told(tell);
+            case AskSaved ask -> saveTracker.asked(from, ask);
+            case TellSaved tell -> saveTracker.told(tell);
             case Interrupt interrupt -> interrupts.receive(interrupt);
             case Message.Report report -> interrupts.reported(from, report);
             case Message.ToHead request -> interrupts.requests.receive(request);
@@ -165,12 +223,12 @@ final class Wiring implements Upcalls {
             case Message.Retract retract -> interrupts.retracted(retract);
             case Message.Redirect redirect -> interrupts.redirected(redirect);
             case Raised raised -> interrupts.acknowledged(raised.number());
-            case Dead dead -> fence.told(from, dead);
-            case Stopped stopped -> fence.confirmed(from, stopped);
+            case Dead dead -> fencing.told(from, dead);
+            case Stopped stopped -> fencing.confirmed(from, stopped);
             case Join join -> origin.join(from, join);
             case Unjoin unjoin -> origin.unjoin(from, unjoin);
             case Joined joined -> joins.answered(joined);
-            case AskBusy ask -> site.send(from, new Joined(ask.query(), Reply.of(isBusy())));
+            case AskBusy ask -> local.send(from, new Joined(ask.query(), Reply.of(isBusy())));
             case LoanWrite write -> loans.written(from, write);
             case LoanWritten written -> loans.answered(written);
             case LoanClaim claim -> loans.claimed(from, claim);
@@ -181,72 +239,77 @@ final class Wiring implements Upcalls {
     /** Whether a thread would fail if this member left now. */
     private boolean isBusy() {
         return loans.isBorrowing()
-                || strands.values().stream()
-                        .anyMatch(strand -> strand.life == null || !strand.life.ordinary || strand.isInside());
+                || segments.values().stream()
+                        .anyMatch(segment ->
+                                segment.lifetime() == null || !segment.lifetime().ordinary || segment.isInside());
     }
 
     void viewChanged(View before, View now) {
         keepTicking();
         interrupts.viewChanged(now);
         heartbeats.viewChanged();
-        ledger.viewChanged();
+        saveTracker.viewChanged();
         failovers.viewChanged(before.shards(), now.shards());
-        fence.viewChanged(now);
+        fencing.viewChanged(now);
         loans.viewChanged();
         exports.viewChanged();
         joins.viewChanged();
-        site.wakeStalled();
+        local.wakeStalled();
     }
 
     void expel(String reason) {
-        site.expel(reason);
-        fence.expelled(reason);
+        local.expel(reason);
+        fencing.expelled(reason);
         interrupts.expelled(reason);
         joins.expelled(reason);
-        site.wakeStalled();
+        local.wakeStalled();
     }
 
     /** Each tick is a wake-up, so an idle member has none. Work begins with a message, a view or a new thread. */
     private void keepTicking() {
         if (!ticking) {
             ticking = true;
-            pulse.resume(site.loop.nanoTime());
-            site.loop.schedule(Limits.TICK_NANOS, this::tick);
+            pauses.resume(local.loop.nanoTime());
+            local.loop.schedule(Limits.TICK_NANOS, this::tick);
         }
     }
 
     private void tick() {
-        if (site.expelled() != null) {
+        if (local.expelled() != null) {
             return;
         }
-        site.setLapsed(!site.membership.leased());
+        local.setLapsed(!local.membership.leased());
         notices.tick();
-        ledger.tick();
-        deadlines.tick(pulse.tick(site.loop.nanoTime(), site.loop.isOverloaded()));
+        saveTracker.tick();
+        deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
         heartbeats.tick();
         loans.retry();
         origin.tick();
-        site.wakeStalled();
-        ticking = site.lapsed || !isIdle();
+        local.wakeStalled();
+        ticking = local.hasLeaseLapsed() || !isIdle();
         if (ticking) {
-            site.loop.schedule(Limits.TICK_NANOS, this::tick);
+            local.loop.schedule(Limits.TICK_NANOS, this::tick);
         }
     }
 
     private boolean isIdle() {
-        return strands.isEmpty() && ledger.isIdle() && notices.isIdle() && heartbeats.isIdle() && deadlines.isIdle();
+        return segments.isEmpty()
+                && saveTracker.isIdle()
+                && notices.isIdle()
+                && heartbeats.isIdle()
+                && deadlines.isIdle();
     }
 
     // Calls from lower parts to higher ones
 
     @Override
-    public void created(Strand strand) {
+    public void created(ThreadSegment segment) {
         keepTicking();
     }
 
     @Override
-    public void kill(Strand strand, String reason) {
-        fence.kill(strand, reason);
+    public void kill(ThreadSegment segment, String reason) {
+        fencing.kill(segment, reason);
     }
 
     @Override
@@ -255,41 +318,41 @@ final class Wiring implements Upcalls {
     }
 
     @Override
-    public boolean settle(Strand strand) {
-        return causality.settle(strand);
+    public boolean allSaved(ThreadSegment segment) {
+        return causality.allSaved(segment);
     }
 
     @Override
-    public void stepped(Strand strand) {
-        heartbeats.stepped(strand);
+    public void stepped(ThreadSegment segment) {
+        heartbeats.stepped(segment);
     }
 
     @Override
-    public void waitsFor(Strand strand, int shard) {
-        heartbeats.waitsFor(strand, shard);
+    public void waitsFor(ThreadSegment segment, int shard) {
+        heartbeats.waitsFor(segment, shard);
     }
 
     @Override
-    public void interruptHead(Strand strand) {
-        var _ = interrupts.follow(strand); // nobody waits for it
+    public void interruptHead(ThreadSegment segment) {
+        var _ = interrupts.follow(segment); // nobody waits for it
     }
 
     @Override
     public Frame.Observer observer() {
-        return watches;
+        return watcher;
     }
 
     @Override
-    public void updateBrokenOff(Frame frame, Update update) {
+    public void updateBrokenOff(Frame frame, ContainerUpdate update) {
         updates.brokenOff(frame, update);
     }
 
-    private void repair(Cell cell) {
-        repairs.repair(cell);
+    private void repair(ResidentObject resident) {
+        repairs.repair(resident);
     }
 
-    private void giveBack(Cell cell) {
-        loans.giveBack(cell);
+    private void giveBack(ResidentObject resident) {
+        loans.giveBack(resident);
     }
 
     private TimerScheduler timers() {
@@ -301,10 +364,10 @@ final class Wiring implements Upcalls {
     }
 
     private void reportToBarrier() {
-        fence.report();
+        fencing.report();
     }
 
     private boolean isStuckIn(Ref ref) {
-        return fence.isStuckIn(ref);
+        return fencing.isStuckIn(ref);
     }
 }

@@ -1,15 +1,20 @@
 /**
- * Logical threads: calls, monitors, interrupts, saves and fencing. Nothing here touches a socket, a disk or a real
- * clock.
+ * Logical threads: calls, monitors, interrupts, saves and fencing. Nothing in these packages touches a socket, a disk
+ * or a real clock. {@code docs/architecture.md} defines their words, lists them in order, and follows a call, an
+ * interrupt and a node's death through them.
  *
- * <p>{@link dev.weft.thread.ThreadRuntime} is the way in. A call goes from there to {@code Calls}, which finds the
- * owner, to {@code Operations}, which runs it in the object's {@code Cell}, to {@code Saves}. A {@code Strand} is one
- * logical thread's presence on one member, and a {@code Site} is everything that one incarnation knows.
+ * <p>This package is the top layer. {@link dev.weft.thread.ThreadRuntime} is the way in for the application's threads.
+ * {@code Wiring} builds the parts anew each time that the process joins the cluster, and is the way in for messages,
+ * views and ticks.
  *
- * <p>After a failure, {@code Casualties} finds the dead, {@code Fence} stops them and {@code Rollbacks} clears up.
- * {@code Deadlines} ends the calls that are held up, and {@code Loans} keeps objects in use while shards move.
+ * <p>Three conventions hold throughout:
  *
- * <p>Methods that take a strand and may block run on that strand's Java thread, without the loop lock. All others run
- * under it.
+ * <ul>
+ *   <li>One lock, the loop lock, guards all state. A method that may block runs on its segment's own Java thread,
+ *       without the lock. All others run under it.
+ *   <li>A method that is called <em>a step</em> runs under the lock and never blocks. It returns false if the thread
+ *       must wait, having arranged to be woken. {@code ThreadSegment.await} runs a step again until it returns true.
+ *   <li>A member is named by its incarnation, a positive {@code long}. 0 stands for no member.
+ * </ul>
  */
 package dev.weft.thread;

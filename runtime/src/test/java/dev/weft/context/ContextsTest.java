@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.ThreadId;
 import dev.weft.spi.ContextCarrier;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

@@ -5,6 +5,9 @@ import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +41,10 @@ class CrowdedObjectTest {
             List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();
             inside.await();
 
-            awaitCount(node, cell -> cell.frames.unsettled().size(), 1);
-            node.underLock(wiring -> assertThat(cell(wiring).frames.unsettled().getFirst().written)
-                    .isEqualTo(1));
+            awaitCount(node, resident -> resident.frames.unsettled().size(), 1);
+            node.underLock(
+                    wiring -> assertThat(resident(wiring).frames.unsettled().getFirst().written)
+                            .isEqualTo(1));
 
             go.complete(true);
             for (Outcome call : calls) {
@@ -64,14 +68,14 @@ class CrowdedObjectTest {
             while (ran.get() == 0) {
                 node.awaitTicks(1);
             }
-            node.underLock(wiring -> Snapshots.claim(wiring.strands.get(first.thread()), cell(wiring)));
+            node.underLock(wiring -> Snapshots.claim(wiring.segments.get(first.thread()), resident(wiring)));
 
             List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();
-            awaitCount(node, cell -> cell.frames.all().size(), 1 + CROWD);
-            awaitCount(node, cell -> cell.frames.unsettled().size(), 0);
+            awaitCount(node, resident -> resident.frames.all().size(), 1 + CROWD);
+            awaitCount(node, resident -> resident.frames.unsettled().size(), 0);
             assertThat(ran).hasValue(1);
 
-            node.underLock(wiring -> Snapshots.finish(cell(wiring)));
+            node.underLock(wiring -> Snapshots.finish(resident(wiring)));
             go.complete(true);
             for (Outcome call : calls) {
                 assertThat(ended(call).thrown()).isNull();
@@ -79,16 +83,16 @@ class CrowdedObjectTest {
         }
     }
 
-    private static Cell cell(Wiring wiring) {
-        return Objects.requireNonNull(wiring.cells.get(COUNTER));
+    private static ResidentObject resident(Wiring wiring) {
+        return Objects.requireNonNull(wiring.residents.get(COUNTER));
     }
 
     /** The last threads may still be on their way off their carriers. */
-    private static void awaitCount(LoneNode node, ToIntFunction<Cell> count, int expected) {
+    private static void awaitCount(LoneNode node, ToIntFunction<ResidentObject> count, int expected) {
         AtomicInteger found = new AtomicInteger(-1);
         for (int ticks = 0; ticks < 200 && found.get() != expected; ticks++) {
             node.awaitTicks(1);
-            node.underLock(wiring -> found.set(count.applyAsInt(cell(wiring))));
+            node.underLock(wiring -> found.set(count.applyAsInt(resident(wiring))));
         }
         assertThat(found).hasValue(expected);
     }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.Message.Interrupt;
-import dev.weft.thread.Message.Join;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Message.Join;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Outcome;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;

@@ -7,11 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Heartbeat;
-import dev.weft.thread.Message.Ping;
-import dev.weft.thread.Message.Return;
-import dev.weft.thread.Message.Unserved;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.head.Progress;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Message.Heartbeat;
+import dev.weft.thread.message.Message.Ping;
+import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Message.Unserved;
+import dev.weft.thread.message.OutageLength;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,11 +47,11 @@ class HeldUpTest {
             node.awaitTicks(3);
             assertThat(node.reports).contains(fence);
             node.underLock(
-                    wiring -> assertThat(wiring.strands.get(caller.thread())).isNotNull());
+                    wiring -> assertThat(wiring.segments.get(caller.thread())).isNotNull());
 
             node.hear(new Message.Stopped(caller.thread(), false));
             node.awaitTicks(3);
-            node.underLock(wiring -> assertThat(wiring.strands.values()).isEmpty());
+            node.underLock(wiring -> assertThat(wiring.segments.values()).isEmpty());
         }
     }
 
@@ -52,7 +60,7 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             List<Outcome> callers = new ArrayList<>();
-            for (int i = 0; i < 2 * Slices.SIZE + 1; i++) {
+            for (int i = 0; i < 2 * SlicedScan.SIZE + 1; i++) {
                 callers.add(node.call());
             }
             for (int i = 0; i < callers.size(); i++) {
@@ -148,11 +156,11 @@ class HeldUpTest {
             Outcome slow = node.call();
             node.awaitTicks(1);
 
-            node.underLock(wiring ->
-                    Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).beginRepair());
+            node.underLock(wiring -> Objects.requireNonNull(wiring.residents.get(LoneNode.COUNTER))
+                    .beginRepair());
             assertThat(ended(node.call()).thrown()).hasMessageContaining("held up");
-            node.underLock(wiring ->
-                    Objects.requireNonNull(wiring.cells.get(LoneNode.COUNTER)).endRepair());
+            node.underLock(wiring -> Objects.requireNonNull(wiring.residents.get(LoneNode.COUNTER))
+                    .endRepair());
             result.complete((byte) 7);
             assertThat(ended(slow).value()).isEqualTo((byte) 7);
         }
@@ -270,7 +278,7 @@ class HeldUpTest {
     private static boolean isReportedWithinFourSeconds(int stepMillis, boolean hops) {
         Progress progress = new Progress(0);
         boolean enough = false;
-        for (long now = 0; now < Limits.PATIENCE_NANOS && !enough; now += stepMillis * Limits.MILLI) {
+        for (long now = 0; now < Limits.FAULT_TIMEOUT_NANOS && !enough; now += stepMillis * Limits.MILLI) {
             if (hops) {
                 progress.arrive(progress.countedMillis(), Progress.Activity.APPLICATION, now);
             }

@@ -7,9 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Interrupt;
-import dev.weft.thread.Message.Return;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -58,34 +65,34 @@ class InheritedWritesTest {
     void aVisitorThatWritesAndDiesLeavesItsDependencies() throws Exception {
         try (LoneNode node = new LoneNode()) {
             ended(node.call());
-            CompletableFuture<Cell> visited = new CompletableFuture<>();
+            CompletableFuture<ResidentObject> visited = new CompletableFuture<>();
             node.method = frame -> {
                 frame.written |= 1;
                 node.kill(VISITOR);
-                visited.complete(frame.cell);
+                visited.complete(frame.resident);
                 return 0;
             };
             node.hear(visit());
-            Cell cell = visited.join();
+            ResidentObject resident = visited.join();
             for (AtomicBoolean left = new AtomicBoolean(); !left.get(); node.awaitTicks(1)) {
-                node.underLock(_ -> left.set(cell.frames.first == null));
+                node.underLock(_ -> left.set(resident.frames.first() == null));
             }
-            node.underLock(_ ->
-                    assertThat(cell.seen.any((_, stamp) -> stamp == UNSAVED)).isTrue());
+            node.underLock(_ -> assertThat(resident.deps().any((_, stamp) -> stamp == UNSAVED))
+                    .isTrue());
         }
     }
 
     private static Call visit() {
         Baggage baggage =
                 new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, Deps.of(0, UNSAVED), Baggage.NONE, Reply.EMPTY);
-        Footprint holding = new Footprint(1);
+        CallChain holding = new CallChain(1);
         holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
         return new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY);
     }
 
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
         node.method = frame -> {
-            node.underLock(wiring -> wiring.cells.use(frame.cell)); // an idle object forgets its visitors
+            node.underLock(wiring -> wiring.residents.use(frame.resident)); // an idle object forgets its visitors
             return 0;
         };
         ended(node.call());

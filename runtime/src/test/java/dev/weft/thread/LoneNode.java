@@ -13,6 +13,18 @@ import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
 import dev.weft.store.delta.Patch;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.ThreadContext;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.MonitorNames;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Outcome;
 import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -123,7 +135,7 @@ final class LoneNode implements AutoCloseable {
             listeners.forEach(Membership.Listener::joined);
             threads = runtime;
             wiring = Objects.requireNonNull(runtime.wiring());
-            wiring.ledger.advanced(0);
+            wiring.saveTracker.advanced(0);
         }
     }
 
@@ -147,7 +159,7 @@ final class LoneNode implements AutoCloseable {
             case "write", "patch" -> {
                 byte[] given = (byte[]) arguments[2];
                 stored = name.equals("patch") ? Patch.apply(Objects.requireNonNull(stored), given) : given;
-                loop.execute(() -> wiring.ledger.advanced(0));
+                loop.execute(() -> wiring.saveTracker.advanced(0));
                 yield Stamp.of(1, ++written);
             }
             case "saved" -> Stamp.of(1, Math.min(written, lastSavable));
@@ -230,7 +242,7 @@ final class LoneNode implements AutoCloseable {
 
     void kill(ThreadId thread) {
         try (var _ = loop.lock()) {
-            Objects.requireNonNull(wiring.strands.get(thread)).kill("by the test");
+            Objects.requireNonNull(wiring.segments.get(thread)).kill("by the test");
         }
     }
 
@@ -247,7 +259,7 @@ final class LoneNode implements AutoCloseable {
         try (var _ = loop.lock()) {
             stableUpTo = Math.min(epoch, stableUpTo);
             epoch++;
-            wiring.viewChanged(wiring.site.view(), wiring.site.view());
+            wiring.viewChanged(wiring.local.view(), wiring.local.view());
             return epoch;
         }
     }
@@ -263,7 +275,7 @@ final class LoneNode implements AutoCloseable {
     void endBarrier() {
         try (var _ = loop.lock()) {
             stableUpTo = Long.MAX_VALUE;
-            wiring.viewChanged(wiring.site.view(), wiring.site.view());
+            wiring.viewChanged(wiring.local.view(), wiring.local.view());
         }
     }
 
@@ -271,7 +283,7 @@ final class LoneNode implements AutoCloseable {
     void holdSaves(boolean hold) {
         try (var _ = loop.lock()) {
             lastSavable = hold ? written : Long.MAX_VALUE;
-            wiring.ledger.advanced(0);
+            wiring.saveTracker.advanced(0);
         }
     }
 
@@ -298,10 +310,10 @@ final class LoneNode implements AutoCloseable {
         hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
-    static Footprint fromPeer() {
-        Footprint footprint = new Footprint(1);
-        footprint.push(PEER, 0);
-        return footprint;
+    static CallChain fromPeer() {
+        CallChain callChain = new CallChain(1);
+        callChain.push(PEER, 0);
+        return callChain;
     }
 
     static Baggage baggage(int contended, Deps deps) {

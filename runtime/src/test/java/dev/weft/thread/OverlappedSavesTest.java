@@ -8,9 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.Message.Call;
-import dev.weft.thread.Message.Return;
-import dev.weft.thread.Message.TellSaved;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Message.TellSaved;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -62,8 +68,8 @@ class OverlappedSavesTest {
                         null,
                         () -> {
                             node.underLock(wiring -> {
-                                Strand strand = node.threads.strand();
-                                strand.headArrives(LoneNode.baggage(holds ? 1 : 0, unsaved), false);
+                                ThreadSegment segment = node.threads.segment();
+                                segment.headArrives(LoneNode.baggage(holds ? 1 : 0, unsaved), false);
                             });
                             return node.threads.call(COUNTER, Reply.EMPTY);
                         },
@@ -85,7 +91,7 @@ class OverlappedSavesTest {
             prepareUnsavedWrite(node);
             callHoldingAMonitor(node, VISITOR);
             long stamp = ((Return) node.next(Return.class)).baggage().deps().stamp(0);
-            node.underLock(wiring -> assertThat(wiring.cells.get(COUNTER)).isNull());
+            node.underLock(wiring -> assertThat(wiring.residents.get(COUNTER)).isNull());
 
             node.method = frame -> ((Counter) frame.body()).value;
             callHoldingAMonitor(node, new ThreadId(PEER, 2));
@@ -106,8 +112,8 @@ class OverlappedSavesTest {
     }
 
     private static void callHoldingAMonitor(LoneNode node, ThreadId thread) {
-        Footprint footprint = new Footprint(1);
-        footprint.push(PEER, 77);
-        node.hear(new Call(thread, 1, 0, footprint, LoneNode.NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY));
+        CallChain callChain = new CallChain(1);
+        callChain.push(PEER, 77);
+        node.hear(new Call(thread, 1, 0, callChain, LoneNode.NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 }

@@ -2,6 +2,10 @@ package dev.weft.thread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.lifecycle.StartQueue;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +28,8 @@ class StartQueueTest {
         try (LoneNode node = new LoneNode()) {
             node.underLock(wiring -> {
                 Origin origin = wiring.origin;
-                Strand starter = origin.attach();
-                long now = wiring.site.loop.nanoTime();
+                ThreadSegment starter = origin.attach();
+                long now = wiring.local.loop.nanoTime();
                 StartQueue.Ticket cancelled = origin.waiting.new Ticket(starter, now, () -> {
                     made.incrementAndGet();
                     return origin.start(null, () -> true, _ -> Reply.EMPTY, 0);
@@ -50,12 +54,12 @@ class StartQueueTest {
         CompletableFuture<Boolean> last = new CompletableFuture<>();
         try (LoneNode node = new LoneNode()) {
             node.underLock(wiring -> {
-                Strand living = wiring.origin.attach();
-                Strand dead = wiring.origin.attach();
+                ThreadSegment living = wiring.origin.attach();
+                ThreadSegment dead = wiring.origin.attach();
                 for (int i = 0; i < STARTERS; i++) {
                     int number = i;
                     tickets.add(wiring.origin.waiting
-                    .new Ticket(i == DEAD ? dead : living, wiring.site.loop.nanoTime(), () -> {
+                    .new Ticket(i == DEAD ? dead : living, wiring.local.loop.nanoTime(), () -> {
                         made.add(number);
                         return wiring.origin.start(
                                 null, () -> number == STARTERS - 1 && last.complete(true), _ -> Reply.EMPTY, 0);

@@ -8,7 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.Message.Call;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ResidentObject;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 class WholeSaveTest {
     private static final long UNSAVED = Stamp.of(1, 100);
 
-    private final CompletableFuture<Cell> callIsIn = new CompletableFuture<>();
+    private final CompletableFuture<ResidentObject> callIsIn = new CompletableFuture<>();
     private final CompletableFuture<Void> holderHasWritten = new CompletableFuture<>();
     private final CompletableFuture<Void> over = new CompletableFuture<>();
 
@@ -27,7 +35,7 @@ class WholeSaveTest {
         try (LoneNode node = new LoneNode()) {
             assertThat(ended(callBesideAHolder(node, Deps.NONE)).value()).isEqualTo((byte) 11);
             assertThat(node.written()).isEqualTo((byte) 11);
-            node.underLock(_ -> assertThat(callIsIn.join().holder).isNotNull());
+            node.underLock(_ -> assertThat(callIsIn.join().holder()).isNotNull());
             over.complete(null);
         }
     }
@@ -44,7 +52,7 @@ class WholeSaveTest {
                     .as("acknowledged before the holder's release is saved")
                     .isFalse();
             // A record names what its object has seen, so it is taken back if that release is lost.
-            node.underLock(_ -> assertThat(callIsIn.join().seen.any((_, stamp) -> stamp == UNSAVED))
+            node.underLock(_ -> assertThat(callIsIn.join().deps().any((_, stamp) -> stamp == UNSAVED))
                     .isTrue());
             over.complete(null);
         }
@@ -54,7 +62,7 @@ class WholeSaveTest {
     private Outcome callBesideAHolder(LoneNode node, Deps holdersReleases) throws Exception {
         ended(node.call());
         node.method = frame -> {
-            callIsIn.complete(frame.cell);
+            callIsIn.complete(frame.resident);
             holderHasWritten.join();
             return add(frame, 1);
         };
@@ -70,7 +78,7 @@ class WholeSaveTest {
         };
         Baggage baggage =
                 new Baggage(false, false, false, 0, 0, Baggage.NONE, 0, holdersReleases, Baggage.NONE, Reply.EMPTY);
-        Footprint holding = new Footprint(1);
+        CallChain holding = new CallChain(1);
         holding.push(PEER, 77);
         node.hear(new Call(new ThreadId(PEER, 1), 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
         return call;

@@ -6,7 +6,7 @@ import dev.weft.local.UserError;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
-import dev.weft.thread.Application;
+import dev.weft.thread.api.Application;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.weave.AppCode;
 import java.util.Arrays;

@@ -11,7 +11,7 @@ import dev.weft.local.UserError;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
-import dev.weft.thread.OutOfMemory;
+import dev.weft.thread.jvm.OutOfMemory;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;

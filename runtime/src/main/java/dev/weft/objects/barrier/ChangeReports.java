@@ -2,8 +2,8 @@ package dev.weft.objects.barrier;
 
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.Barrier;
-import dev.weft.thread.Frame;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +12,14 @@ public final class ChangeReports {
     private ChangeReports() {}
 
     static void changing(@Nullable Object target) {
-        Frame frame = target == null || !Barrier.isArmed() ? null : CurrentThreads.frame();
+        Frame frame = target == null || !WriteBarrier.isArmed() ? null : CurrentThreads.frame();
         if (frame != null && target != null) {
             report(frame, target);
         }
     }
 
     public static void changingUnknown() {
-        Frame frame = Barrier.isArmed() ? CurrentThreads.frame() : null;
+        Frame frame = WriteBarrier.isArmed() ? CurrentThreads.frame() : null;
         if (frame != null) {
             frame.changing(null);
         }
@@ -45,7 +45,7 @@ public final class ChangeReports {
 
     /** Before a look-up, which changes a map that keeps its entries in order of use. */
     public static void reading(@Nullable Object target) {
-        if (target instanceof Map && Barrier.isArmed()) {
+        if (target instanceof Map && WriteBarrier.isArmed()) {
             if (PartType.isChangedByReads(target)) {
                 changing(target);
             } else {

@@ -1,7 +1,7 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.objects.shared.Immutables;
-import dev.weft.thread.Barrier;
+import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.reflect.Fields;
 import java.lang.foreign.MemorySegment;
@@ -109,9 +109,9 @@ public final class PartType {
     void claiming() {
         if (!announced) {
             claimed = isChangeable;
-            Barrier.switchOn();
+            WriteBarrier.switchOn();
             if (isChangeable) {
-                Barrier.fenceAllThreads();
+                WriteBarrier.fenceAllThreads();
             }
             announced = true;
         }

@@ -1,7 +1,7 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.objects.shared.CurrentThreads;
-import dev.weft.thread.Frame;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.BorrowedPermits;
 import java.util.IdentityHashMap;
 import java.util.concurrent.Semaphore;

@@ -1,6 +1,6 @@
 package dev.weft.objects.barrier;
 
-import dev.weft.thread.Barrier;
+import dev.weft.thread.jvm.WriteBarrier;
 import org.jspecify.annotations.Nullable;
 
 /** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link ChangeReports} and {@link Tracking}. */
@@ -26,7 +26,7 @@ public final class Stores {
 
     private static boolean admit(@Nullable Object target) {
         boolean admitted = Parts.any() && target != null && !PartType.isIgnored(target) && Parts.changing(target);
-        if (Barrier.armed != 0) {
+        if (WriteBarrier.armed != 0) {
             ChangeReports.changing(target);
         }
         return admitted;
@@ -50,7 +50,7 @@ public final class Stores {
         if (Parts.any() && target != null && !PartType.isStillIgnored(target)) {
             Parts.changing(target);
         }
-        if (Barrier.armed != 0) {
+        if (WriteBarrier.armed != 0) {
             ChangeReports.changing(target);
         }
     }

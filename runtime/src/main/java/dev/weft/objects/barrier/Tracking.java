@@ -3,8 +3,8 @@ package dev.weft.objects.barrier;
 import dev.weft.model.StateEdit;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.Barrier;
-import dev.weft.thread.Frame;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.tracking.ChangeTracker;
@@ -44,7 +44,7 @@ public final class Tracking {
             tracker = new ChangeTracker();
             identity.setTracker(tracker);
             any = true;
-            Barrier.switchOn();
+            WriteBarrier.switchOn();
         }
         return values.edit(body, state, tracker, Parts.listener(identity));
     }

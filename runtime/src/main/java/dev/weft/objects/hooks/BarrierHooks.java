@@ -8,8 +8,8 @@ import dev.weft.objects.barrier.Tracking;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.task.Workers;
-import dev.weft.thread.Barrier;
-import dev.weft.thread.Frame;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
 import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,7 +58,7 @@ public final class BarrierHooks {
 
     /** Before a store into the target. Gives what to pass to {@link #changed}. */
     public static @Nullable Object changing(@Nullable Object target) {
-        return Barrier.isOn() ? Stores.before(target) : target;
+        return WriteBarrier.isOn() ? Stores.before(target) : target;
     }
 
     /** Before a call that may change the target. The thread may stop inside, so it always looks again. */
@@ -71,21 +71,21 @@ public final class BarrierHooks {
     /** As {@link #changingByCall}, for a call that changes a map or a set under this key alone. */
     public static @Nullable Object changingKey(@Nullable Object table, @Nullable Object key) {
         Workers.changing(table);
-        if (Barrier.isOn()) {
+        if (WriteBarrier.isOn()) {
             Stores.beforeKey(table, key);
         }
         return table;
     }
 
     public static void changedKey(@Nullable Object table, @Nullable Object key) {
-        if (Barrier.isOnNow()) {
+        if (WriteBarrier.isOnNow()) {
             Stores.afterKey(table, key);
         }
     }
 
     /** Before a call that may change what no operand shows: a collector's container, or whatever native code is given. */
     public static void changingUnseen() {
-        if (Barrier.isOn()) {
+        if (WriteBarrier.isOn()) {
             Parts.changingUnseen();
             Tracking.changingUnseen();
         }
@@ -93,7 +93,7 @@ public final class BarrierHooks {
 
     /** Before and after a call that may change any array. */
     public static void changingUnknown() {
-        if (Barrier.isOnNow()) {
+        if (WriteBarrier.isOnNow()) {
             Tracking.changingUnseen();
             ChangeReports.changingUnknown();
         }
@@ -108,7 +108,7 @@ public final class BarrierHooks {
 
     /** As {@link #changing}, for a getter that stores the value, which may only be a view that it keeps at hand. */
     public static @Nullable Object changingUnlessView(Object target, @Nullable Object value) {
-        if (Barrier.isOn() && value != null && PartType.isViewOf(target, value)) {
+        if (WriteBarrier.isOn() && value != null && PartType.isViewOf(target, value)) {
             Tracking.changing(target);
             return null;
         }
@@ -116,7 +116,7 @@ public final class BarrierHooks {
     }
 
     public static void changed(@Nullable Object target) {
-        if (Barrier.isOnNow()) {
+        if (WriteBarrier.isOnNow()) {
             Stores.after(target);
         }
     }
@@ -130,7 +130,7 @@ public final class BarrierHooks {
 
     public static @Nullable Object changingTransient(@Nullable Object target) {
         return target != null
-                        && ((Parts.any() && !PartType.isIgnored(target)) || Barrier.isArmed())
+                        && ((Parts.any() && !PartType.isIgnored(target)) || WriteBarrier.isArmed())
                         && Reachable.savesTransients(target.getClass())
                 ? changing(target)
                 : null;
@@ -146,7 +146,7 @@ public final class BarrierHooks {
         if (Parts.anyChangedByReads() && target != null) {
             Parts.reading(target);
         }
-        if (Barrier.armed != 0) {
+        if (WriteBarrier.armed != 0) {
             ChangeReports.reading(target);
         }
     }

@@ -17,10 +17,10 @@ import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.objects.task.Workers;
-import dev.weft.thread.Barrier;
-import dev.weft.thread.ClassInits;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.constant.ComparedConstants;
 import dev.weft.values.identity.Constants;
 import dev.weft.values.identity.IdentityHashes;
@@ -241,7 +241,7 @@ public final class Hooks {
 
     /** Before the field is given the value, if the frame {@link #reports}. */
     public static void assigning(@Nullable Object value, Frame frame, long mask) {
-        if (Barrier.isArmed() || frame.isBesideHolder()) {
+        if (WriteBarrier.isArmed() || frame.isBesideHolder()) {
             frame.assigning(mask, value);
         }
     }

@@ -2,7 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.SharedType;
-import dev.weft.thread.Frame;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.constant.DirectMethodHandleDesc;

@@ -1,7 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.thread.JavaThreads;
-import dev.weft.thread.ThreadStatus;
+import dev.weft.thread.jvm.ThreadStatus;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 

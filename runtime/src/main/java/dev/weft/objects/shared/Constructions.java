@@ -2,7 +2,7 @@ package dev.weft.objects.shared;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
-import dev.weft.thread.Frame;
+import dev.weft.thread.state.Frame;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a new body its identity. Its constructor takes that as soon as it has called Object's, before any other code runs. */

@@ -1,9 +1,9 @@
 package dev.weft.objects.shared;
 
 import dev.weft.RefusedError;
-import dev.weft.thread.ClassInits;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Frame;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.weft.objects.shared;
 
 import dev.weft.model.Ref;
-import dev.weft.thread.Frame;
+import dev.weft.thread.state.Frame;
 
 /** Notes in a frame which of its body's fields have been used. */
 public final class FieldMarks {

@@ -4,7 +4,7 @@ import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
-import dev.weft.thread.Frame;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.tracking.ChangeTracker;

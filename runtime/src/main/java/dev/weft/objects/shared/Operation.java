@@ -2,7 +2,7 @@ package dev.weft.objects.shared;
 
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
-import dev.weft.thread.Frame;
+import dev.weft.thread.state.Frame;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

@@ -2,8 +2,8 @@ package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.Frame;
-import dev.weft.thread.TaskGroup;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package dev.weft.objects.task;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.Frame;
-import dev.weft.thread.TaskGroup;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

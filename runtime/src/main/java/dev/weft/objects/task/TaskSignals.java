@@ -2,8 +2,8 @@ package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
-import dev.weft.thread.Frame;
-import dev.weft.thread.Threads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.JdkTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;

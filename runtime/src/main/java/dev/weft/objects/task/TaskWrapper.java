@@ -6,8 +6,8 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.weft.spi.SharedClasses;
-import dev.weft.thread.Frame;
-import dev.weft.thread.TaskGroup;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;

@@ -25,7 +25,7 @@ final class WovenMethod {
     final PrivateLocals locals;
     final CodeBuilder code;
 
-    /** The local that holds the {@link dev.weft.thread.Frame} in which {@code this} is the body, or -1. */
+    /** The local that holds the {@link dev.weft.thread.state.Frame} in which {@code this} is the body, or -1. */
     int frameSlot = -1;
 
     /** False in a constructor until it has called another: till then {@code this} cannot be passed to a hook. */

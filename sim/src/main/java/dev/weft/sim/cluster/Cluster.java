@@ -7,7 +7,7 @@ import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
 import dev.weft.sim.world.Timeline;
 import dev.weft.sim.world.Wires;
-import dev.weft.thread.Application;
+import dev.weft.thread.api.Application;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

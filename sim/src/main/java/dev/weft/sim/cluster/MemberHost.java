@@ -7,7 +7,7 @@ import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
 import dev.weft.store.Store;
 import dev.weft.store.log.LogStore;
-import dev.weft.thread.Application;
+import dev.weft.thread.api.Application;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Function;

@@ -7,9 +7,9 @@ import dev.weft.membership.protocol.Profile;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.store.Store;
-import dev.weft.thread.Application;
-import dev.weft.thread.MonitorNames;
 import dev.weft.thread.ThreadRuntime;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.MonitorNames;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.weft.sim.load;
 
 import dev.weft.model.ThreadId;
-import dev.weft.thread.Outcome;
+import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,51 @@
+# The layers of the thread runtime
+
+**Problem.** `thread` was one package of 82 classes and 13,300 lines. Nearly all reached each other through one class that held
+every part, so none could be read or tested alone. The class for a thread on one member had over 40 fields, which every protocol
+assigned. An independent reading could not decode names such as `Casualties`, `Vigil`, `Stain` and `Obituaries`.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Move the files, and make public what the compiler asks for | Tried as a dry run. About 110 fields were then assigned from other packages, and the cycles stayed |
+| One interface for each pair of parts | Not built. Once the parts were ordered, only about fifteen calls went upward |
+| **Order the parts, pass each its collaborators, and list the upward calls in one place** | Chosen: `Wiring` and `Upcalls` |
+| Let each protocol attach its own data to a segment, by key | Not built. It costs an array and a cast on every call. Rare data is in the protocol's own map instead |
+| Split the segment by inheritance, which allocates nothing | Not built. It would split the file, and leave every field in reach |
+| **Split it into small objects with methods** | Chosen: `OpenCalls`, `MonitorUse`, `StackUse`, `AppLocks`, `InterruptLog` |
+
+## What made it cheap
+
+- **The class that reached everything became the bottom layer.** Most of its uses wanted only the loop, the view or `send`, so those lines
+  did not change. It is now `LocalMember`, and the wiring is a new class that no part can name.
+- **Most cycles were one call.** Nearly every protocol kills threads, and the killing needs nearly every protocol. `segment.kill` is an upcall.
+  Two other cycles were methods in the wrong class, and became `Repairs` and `Failovers`.
+- **The files moved last.** A script listed the references against the planned order, and another the assignments across planned packages. Both lists
+  went to zero in small steps, beside other work in the same files. The move itself was then mechanical, by a tool on the compiler's tree API that
+  widened only what was used.
+
+## Cost
+
+| change | cost | method |
+| --- | --- | --- |
+| The segment's parts | about 1% of the CPU, at most: the segment's methods went from 753 to 938 samples of about 17,000 | two profiles that differ by other changes too; it was not measured alone |
+| The move, which turned reads across packages into getters | `plan`: 0.759 before and 0.751 after. `peak`: 1.083 and 1.117, with single pairs from 9% less to 4% more | CPU seconds for 1,000 plans; medians of three pairs, each pair at once on the same 3 cores of a busy machine; 3 nodes, 1,000 plans/s |
+
+## What went wrong
+
+- The first split gave each segment five new objects. A plan makes eight segments, and `peak` parks 240,000. The two parts that most threads never use are
+  now one shared empty instance until they are needed.
+- A script that rewrites by pattern drops what was added to a method since it was written. It lost a scheduler hint and a change to the stack check,
+  and both compiled. Reading the diff of the same files since the script's base found them.
+- A field changed from a nullable link to a final container. A test that waited for it to be null still compiled, and hung.
+
+## What is still awkward
+
+- The classes on the call path have six to eight collaborators, not two or three. A call does touch that many protocols. Grouping them would only add
+  a class that reaches others, and each method under a call adds to every parked stack.
+- `ThreadRuntime` finds the parts of a segment's incarnation by casting its `Upcalls` to `Wiring`. Old threads must unwind against their old parts, and a
+  second reference would be in every segment.
+- `ThreadSegment`, `ResidentObject` and `Frame` refer to each other, so they share a package. `Frame` has public fields, since woven code sets them.
+- In `api`, the package `dev.weft` and its `spi` name each other: the static methods of `Weft` call a backend whose methods return the API's types.
+  Breaking that would move public names.

@@ -1,0 +1,93 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.thread.base.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of this process's present incarnation. Between an expulsion and the next joining there are none, and
+ * threads wait.
+ */
+final class CurrentIncarnation {
+    private final Loop loop;
+    private final List<Thread> awaitingSite = new ArrayList<>();
+    private @Nullable Wiring wiring;
+    private boolean closed;
+    private String lastExpulsion = "this process has not joined the cluster";
+
+    CurrentIncarnation(Loop loop) {
+        this.loop = loop;
+    }
+
+    void begin(Wiring joined) {
+        wiring = joined;
+        awaitingSite.forEach(LockSupport::unpark);
+    }
+
+    void end(String reason) {
+        lastExpulsion = reason;
+        ifPresent(ended -> ended.expel(reason));
+        wiring = null;
+    }
+
+    /** There will be no next incarnation, and no timer to end a wait for one. */
+    void close() {
+        closed = true;
+        end("this process has left the cluster");
+        awaitingSite.forEach(LockSupport::unpark);
+    }
+
+    @Nullable
+    Wiring get() {
+        return wiring;
+    }
+
+    void ifPresent(Consumer<Wiring> action) {
+        if (wiring != null) {
+            action.accept(wiring);
+        }
+    }
+
+    /** Runs the action under the lock, waiting for the member to rejoin if it has to. Call without the lock. */
+    <T> T await(Function<Wiring, T> action) {
+        try (var _ = loop.lock()) {
+            if (wiring != null) {
+                return action.apply(wiring);
+            }
+        }
+        Thread thread = Thread.currentThread();
+        long deadline = loop.nanoTime() + Limits.REJOIN_NANOS;
+        boolean interrupted = false;
+        try (var _ = loop.lock()) {
+            awaitingSite.add(thread);
+            loop.schedule(Limits.REJOIN_NANOS, () -> LockSupport.unpark(thread));
+        }
+        try {
+            while (true) {
+                try (var _ = loop.lock()) {
+                    if (wiring != null) {
+                        return action.apply(wiring);
+                    }
+                    if (closed || loop.nanoTime() - deadline >= 0) {
+                        throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);
+                    }
+                }
+                LockSupport.park(this);
+                interrupted |= Thread.interrupted();
+            }
+        } finally {
+            try (var _ = loop.lock()) {
+                awaitingSite.remove(thread);
+            }
+            if (interrupted) {
+                thread.interrupt();
+            }
+        }
+    }
+}

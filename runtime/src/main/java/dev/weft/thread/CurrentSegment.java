@@ -1,0 +1,124 @@
+package dev.weft.thread;
+
+import dev.weft.RefusedError;
+import dev.weft.loop.Loop;
+import dev.weft.loop.VirtualThreads;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.state.Death;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Ties each Java thread to its segment, and stops it when it is dead, too deep or has had its turn. */
+final class CurrentSegment {
+
+    private static final ScopedValue<Boolean> ASIDE = ScopedValue.newInstance();
+
+    private final Loop loop;
+    private final CurrentIncarnation current;
+    private final ClassLoader loader;
+
+    /** Only for the application's own threads. The scheduler knows the segments of ours, which then need no map. */
+    @SuppressWarnings("ThreadLocalUsage") // the simulation runs many runtimes in one JVM
+    private final ThreadLocal<@Nullable ThreadSegment> ordinary = new ThreadLocal<>();
+
+    CurrentSegment(Loop loop, CurrentIncarnation current, ClassLoader loader) {
+        this.loop = loop;
+        this.current = current;
+        this.loader = loader;
+    }
+
+    /** Null if the calling Java thread is no logical thread yet. */
+    @Nullable
+    ThreadSegment get() {
+        ThreadSegment segment =
+                VirtualThreads.gateOf(Thread.currentThread()) instanceof ThreadSegment own && own.local.loop == loop
+                        ? own
+                        : ordinary.get();
+        return segment == null || segment.isAside() ? null : segment;
+    }
+
+    Thread newThread(ThreadSegment segment, Runnable body) {
+        Thread thread = loop.newThread(body, segment);
+        thread.setContextClassLoader(loader);
+        return thread;
+    }
+
+    /** See {@link Threads#aside}. */
+    <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        ThreadSegment segment = get();
+        if (segment != null) {
+            segment.setAside(true);
+        }
+        try {
+            return ScopedValue.where(ASIDE, true).call(observer::get);
+        } finally {
+            if (segment != null) {
+                segment.setAside(false);
+            }
+        }
+    }
+
+    /** The calling thread's segment. An ordinary thread that has left its failure behind gets a new one. */
+    ThreadSegment require() {
+        ThreadSegment segment = get();
+        if (segment != null && (segment.death() == null || !isReborn(segment, segment.death()))) {
+            segment.checkStack();
+            return segment;
+        }
+        if (ASIDE.isBound()) {
+            throw new RefusedError("Code that carries a thread's context or records its spans cannot use Weft.");
+        }
+        long askedNanos = loop.nanoTime();
+        ThreadSegment attached = current.await(wiring -> wiring.origin.attach());
+        attached.calls.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
+        ordinary.set(attached);
+        ThreadSegments.attached(Thread.currentThread(), attached);
+        return attached;
+    }
+
+    private boolean isReborn(ThreadSegment segment, Death death) {
+        try (var _ = loop.lock()) {
+            if (segment.lifetime() == null || !segment.lifetime().ordinary || segment.isInside()) {
+                death.forgetError();
+                return false;
+            }
+            segment.takeBackWakingInterrupt(death);
+            return true;
+        }
+    }
+
+    /** See {@link Threads#poll}. */
+    void poll() {
+        ThreadSegment segment = get();
+        if (segment != null) {
+            Death death = segment.death();
+            if (death == null) {
+                // Mostly the flag is up for another thread's slice. Every spinner comes here then, so take no lock.
+                boolean held = segment.local.hasLeaseLapsed() || segment.mustKeepOut();
+                if (held && (segment.frame() != null || segment.callChain().size() > 0)) {
+                    segment.await(() -> true);
+                }
+            } else if (death.mustStop(segment, loop.nanoTime())) {
+                death.forgetError();
+                throw segment.failure(death);
+            }
+        }
+        if (loop.sliceUsed()) {
+            if (segment != null) {
+                segment.stack.yielded();
+            }
+            Thread.yield();
+        }
+    }
+
+    void pollInHandler() {
+        ThreadSegment segment = get();
+        Death death = segment == null ? null : segment.death();
+        if (segment != null && death != null && segment.isInside() && death.skipsHandlers(loop.nanoTime())) {
+            throw segment.failure(death);
+        }
+    }
+}

@@ -1,4 +1,0 @@
-package dev.weft.thread;
-
-/** What one thread can see of another. */
-public record ThreadStatus(Thread.State state, boolean interrupted) {}

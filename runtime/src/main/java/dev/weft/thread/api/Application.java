@@ -1,0 +1,121 @@
+package dev.weft.thread.api;
+
+import dev.weft.model.Ref;
+import dev.weft.model.StateDiff;
+import dev.weft.model.StateEdit;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
+import dev.weft.thread.state.Frame;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the thread runtime needs of application code; requests, replies and state are only bytes to it. Called on the
+ * logical thread, without the loop lock. Sets of fields are bit masks, as in {@link Frame}.
+ */
+public interface Application {
+    /** Runs the static initialisers of the object's class, which must not find a frame that has no body yet. */
+    default void initialise(Ref ref) {}
+
+    /** Runs the constructor of {@code frame.ref()}, and calls {@link Frame#bind} before any code can use the body. */
+    Object construct(Frame frame) throws Throwable;
+
+    /**
+     * A body with that saved state. Runs no constructor. Throws if this version of the class would misread it. If
+     * loading runs application code, such as a comparator, {@code bind} is given the body first.
+     */
+    Object load(Ref ref, byte[] state, Consumer<Object> bind);
+
+    default ThreadContext context() {
+        return ThreadContext.NONE;
+    }
+
+    /** Comes after {@link #load}, before other threads may enter. Returns whether it has run the application's hook. */
+    default boolean loaded(Object body) {
+        return false;
+    }
+
+    /** Calls the object, wherever it is, to fire its first due timer. See {@link dev.weft.spi.TimerOwner#fire}. */
+    default Fired fireTimer(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
+        return Fired.NOTHING;
+    }
+
+    /** Whether a shared class stores its objects under this name. */
+    default boolean hasClass(String storedName) {
+        return true;
+    }
+
+    /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. */
+    byte[] invoke(Frame frame, byte[] request);
+
+    /**
+     * Whether the request is for a synchronized method. The runtime then takes the monitor around {@link #invoke}, so
+     * that the result is copied before the release.
+     */
+    boolean isSynchronized(Ref ref, byte[] request);
+
+    /** The reply that makes the caller throw this. */
+    byte[] failure(Throwable thrown);
+
+    /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
+    byte[] save(Object body);
+
+    /**
+     * In place of {@link #save}: what has changed since that state, which is the body's last saved one. Null unless
+     * that is known without looking at all of it.
+     */
+    default @Nullable StateEdit edit(Object body, byte[] state) {
+        return null;
+    }
+
+    /** Lays the body beside that state, which is its last saved one. */
+    StateDiff compare(Object body, byte[] state);
+
+    /** Whether the object was in the body when that state was saved. It is only a hint. */
+    default boolean wasPart(Object body, byte[] state, Object object) {
+        return false;
+    }
+
+    /** Whether the object is in the body now. Other threads may go on meanwhile. */
+    default boolean isPart(Object body, Object object) {
+        return true;
+    }
+
+    /** Whether threads can hand each other values through the object without a lock. */
+    default boolean isConcurrent(Object object) {
+        return false;
+    }
+
+    /** Whether nothing in the value can change. */
+    default boolean isPlain(@Nullable Object value) {
+        return true;
+    }
+
+    /** A call without the monitor has saved the holder's unreleased writes, since both had changed these fields. */
+    default void savedWithHolder(Object body, long fields) {}
+
+    /** Whether the body has unsaved data that may reflect its state, and that {@link #restore} would leave stale. */
+    default boolean hasCaches(Object body) {
+        return false;
+    }
+
+    /**
+     * Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. Returns
+     * the fields below which a mutable object was replaced, so that a running method might still refer to the old one.
+     */
+    long restore(Object body, byte[] state, long keep);
+
+    /** Whether an idle body must stay in the heap, because it has something that {@link #load} would not bring back. */
+    boolean mustStay(Object body);
+
+    /**
+     * The thread has ended or is fenced, and the body is given up. Unlocks the locks that it left held there, which
+     * threads that are blocked in the JDK need before they can fail. Runs under the lock, and no application code.
+     */
+    default void abandon(Object body, ThreadId thread) {}
+
+    /** The body's object has been deleted, so changes to the body no longer count. */
+    default void deleted(Object body) {}
+}

@@ -1,0 +1,83 @@
+package dev.weft.thread.base;
+
+import dev.weft.loop.Loop;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/**
+ * A pass over what may be tens of thousands of threads, cut into slices between which interrupts and leases get
+ * through. It lasts until nothing is left. Slices grow with its age, so it ends even if work comes faster than the
+ * first ones do it.
+ */
+public final class SlicedScan<T> {
+    /** A pass's first slices end after this many items, or this long. */
+    public static final int SIZE = 512;
+
+    private static final long SLICE_NANOS = 4 * Limits.MILLI;
+
+    /** Slices grow by their first size in this time. */
+    private static final long GROWTH_NANOS = 64 * Limits.MILLI;
+
+    private final Loop loop;
+    private final Consumer<T> visit;
+    private final Runnable then;
+    private final ArrayDeque<T> left = new ArrayDeque<>();
+    private boolean underWay;
+    private long startNanos;
+
+    /** @param then runs at the end of each pass */
+    public SlicedScan(Loop loop, Consumer<T> visit, Runnable then) {
+        this.loop = loop;
+        this.visit = visit;
+        this.then = then;
+    }
+
+    public boolean isUnderWay() {
+        return underWay;
+    }
+
+    /** Adds the items to the pass. If that is a new one, its first slice runs now. */
+    public void run(Collection<? extends T> items) {
+        left.addAll(items);
+        if (begin()) {
+            slice();
+        }
+    }
+
+    /** Adds the item to the pass. If that is a new one, it begins after this batch, which may bring more. */
+    public void add(T item) {
+        left.add(item);
+        if (begin()) {
+            loop.schedule(0, this::slice);
+        }
+    }
+
+    /** Forgets the items that the pass has not reached. */
+    public void clear() {
+        left.clear();
+    }
+
+    private boolean begin() {
+        if (underWay) {
+            return false;
+        }
+        underWay = true;
+        startNanos = loop.nanoTime();
+        return true;
+    }
+
+    private void slice() {
+        long now = loop.nanoTime();
+        long scale = 1 + (now - startNanos) / GROWTH_NANOS;
+        for (long done = 0; !left.isEmpty(); done++) {
+            if (done == scale * SIZE || loop.nanoTime() - now > scale * SLICE_NANOS) {
+                loop.schedule(Limits.MILLI, this::slice);
+                return;
+            }
+            visit.accept(left.remove());
+        }
+        underWay = false;
+        then.run();
+    }
+}

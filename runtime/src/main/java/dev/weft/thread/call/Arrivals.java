@@ -1,0 +1,63 @@
+package dev.weft.thread.call;
+
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+
+/** Takes in the calls and returns of other members, on the loop, and wakes or starts the Java thread that goes on. */
+public final class Arrivals {
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final HeadMoves heads;
+    private final LargeTransfers transfers;
+    private final IncomingCalls incoming;
+
+    public Arrivals(
+            LocalMember local,
+            ThreadSegments segments,
+            HeadMoves heads,
+            LargeTransfers transfers,
+            IncomingCalls incoming) {
+        this.local = local;
+        this.segments = segments;
+        this.heads = heads;
+        this.transfers = transfers;
+        this.incoming = incoming;
+    }
+
+    public void returned(long from, Return message) {
+        transfers.headArrived(message.thread());
+        ThreadSegment segment = segments.get(message.thread());
+        if (segment == null
+                || segment.death() != null
+                || segment.calls.outcall() == null
+                || segment.calls.outcall().target != from) {
+            return;
+        }
+        segment.calls.outcall().answer(message.reply());
+        if (segment.monitors.held() != null) {
+            local.willUse(segment.monitors.held().ref); // its release probably comes next
+        }
+        heads.arrive(segment, message.baggage(), true);
+    }
+
+    public void called(long from, Call call) {
+        transfers.headArrived(call.thread());
+        ThreadSegment known = segments.get(call.thread());
+        if ((known != null && known.death() != null) || heads.hasLostMember(call.callChain())) {
+            return; // the caller will hear of the same death or eviction
+        }
+        ThreadSegment segment = known != null ? known : segments.create(call.thread(), call.callChain());
+        segment.receive(from, call);
+        local.willUse(call.ref());
+
+        Thread fresh = segment.thread() == null ? segments.newThread(segment, () -> incoming.visit(segment)) : null;
+        heads.arrive(segment, call.baggage(), false);
+        if (fresh != null) {
+            fresh.start();
+        }
+    }
+}

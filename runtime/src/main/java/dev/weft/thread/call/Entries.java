@@ -1,0 +1,196 @@
+package dev.weft.thread.call;
+
+import dev.weft.RefusedError;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** Takes threads into objects: to the body, the monitor and a new frame. */
+public final class Entries {
+    /** The object has not been made, or has been deleted. */
+    static final class Absent extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    /**
+     * What an entry needs next. The body comes first: a constructor may take the monitor, so nobody who holds it may
+     * wait for one.
+     *
+     * <pre>
+     * BODY -> MONITOR -> FRAME -> INSIDE    A call without the monitor skips MONITOR.
+     *         MONITOR -> SAVE -> FRAME      Other calls are in the object; see {@link UnlockedWrites#holding}.
+     * </pre>
+     */
+    private enum Stage {
+        BODY,
+        MONITOR,
+        SAVE,
+        FRAME,
+        INSIDE
+    }
+
+    /**
+     * One thread's way into an object. As a step, it goes as far as it can under one hold of the lock, which is all the
+     * way if the body is in the heap and nobody else is there. It is also done when the thread has work to do first.
+     */
+    final class Entry implements BooleanSupplier {
+        private final ThreadSegment segment;
+        private final ResidentObject resident;
+        private final boolean locks;
+        private final boolean makesFrame;
+
+        /** Whether the thread throws {@link Absent} rather than construct the object. */
+        private final boolean mustExist;
+
+        private Stage stage = Stage.BODY;
+
+        /** The thread has become the object's maker, and must load or construct the body before it goes on. */
+        private boolean makesBody;
+
+        private Entry(
+                ThreadSegment segment, ResidentObject resident, boolean locks, boolean makesFrame, boolean mustExist) {
+            this.segment = segment;
+            this.resident = resident;
+            this.locks = locks;
+            this.makesFrame = makesFrame;
+            this.mustExist = mustExist;
+        }
+
+        /** Whether the thread has taken the monitor, and must leave it, even if its entry has thrown since. */
+        boolean holds() {
+            return locks && (stage == Stage.FRAME || stage == Stage.INSIDE);
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            if (stage != Stage.MONITOR && !causality.exchangeDeps(segment, resident)) {
+                return false;
+            }
+            if (stage == Stage.BODY) {
+                if (!hasBody()) {
+                    return makesBody;
+                }
+                stage = locks ? Stage.MONITOR : Stage.FRAME;
+            }
+            if (stage == Stage.MONITOR) {
+                if (!monitors.hold(segment, resident)) {
+                    return false;
+                }
+                stage = UnlockedWrites.mayHaveCalls(segment, resident) ? Stage.SAVE : Stage.FRAME;
+            }
+            if (stage == Stage.FRAME) {
+                if (makesFrame && !hasBody()) {
+                    return makesBody; // it was deleted while the thread queued
+                }
+                if (makesFrame) {
+                    TaskGroup.refuseIfUndone(resident.ref);
+                    resident.push(segment);
+                }
+                stage = Stage.INSIDE;
+            }
+            return true;
+        }
+
+        /** If there is none to use, the thread becomes its maker, or else waits for that. */
+        private boolean hasBody() {
+            if (resident.body() != null && (resident.maker() == null || resident.maker() == segment || isLetIn())) {
+                return true;
+            }
+            if (resident.maker() == segment) {
+                throw new RefusedError(
+                        resident.ref + " was called before the constructor of its superclass had begun.");
+            }
+            if (resident.maker() != null) {
+                return resident.sleep(segment);
+            }
+            if (mustExist && resident.history() == null) {
+                throw new Absent();
+            }
+            resident.beginMaking(
+                    segment,
+                    resident.history() == null ? ResidentObject.Making.CONSTRUCTING : ResidentObject.Making.LOADING);
+            makesBody = true;
+            return false;
+        }
+
+        /**
+         * Objects that are keys in each other's collections call each other to load, and a constructor may wait for its
+         * tasks. Either would wait for ever.
+         */
+        private boolean isLetIn() {
+            return (segment.isInsideLoad() && resident.making() == ResidentObject.Making.LOAD_CALLING)
+                    || TaskGroup.joinedIn(resident) != null;
+        }
+    }
+
+    private final Causality causality;
+    private final Monitors monitors;
+    private final UnlockedWrites unlocked;
+    private final BodyMaker bodies;
+
+    public Entries(Causality causality, Monitors monitors, UnlockedWrites unlocked, BodyMaker bodies) {
+        this.causality = causality;
+        this.monitors = monitors;
+        this.unlocked = unlocked;
+        this.bodies = bodies;
+    }
+
+    /** The way in for a call, which {@link #begin} takes. */
+    Entry ofCall(ThreadSegment segment, ResidentObject resident, boolean isSynchronized, boolean mustExist) {
+        return new Entry(segment, resident, isSynchronized && resident.holder() != segment, true, mustExist);
+    }
+
+    /** Makes a new frame without the monitor, which the thread must {@linkplain Frames#end end}. */
+    Frame begin(ThreadSegment segment, ResidentObject resident) {
+        return begin(ofCall(segment, resident, false, false));
+    }
+
+    /** Takes the monitor for a block that runs elsewhere. */
+    void lock(ThreadSegment segment, ResidentObject resident) {
+        pass(new Entry(segment, resident, true, false, false));
+    }
+
+    Frame begin(Entry entry) {
+        pass(entry);
+        Frame frame = Objects.requireNonNull(entry.segment.frame());
+        unlocked.entered(frame);
+        return frame;
+    }
+
+    private void pass(Entry entry) {
+        while (entry.stage != Stage.INSIDE) {
+            try {
+                entry.segment.await(entry);
+                if (entry.stage == Stage.SAVE) {
+                    unlocked.holding(entry.segment, entry.resident);
+                    entry.stage = Stage.FRAME;
+                }
+            } catch (Error e) {
+                if (entry.stage == Stage.MONITOR || entry.stage == Stage.SAVE) {
+                    monitors.giveUp(entry.segment, entry.resident);
+                }
+                throw e;
+            }
+            if (entry.makesBody) {
+                entry.makesBody = false;
+                bodies.make(entry.segment, entry.resident);
+            }
+        }
+    }
+
+    /** Whether the object exists. The thread takes on the records that the answer rests on. */
+    boolean exists(ThreadSegment segment, ResidentObject resident) {
+        boolean[] exists = {false};
+        segment.await(() -> {
+            exists[0] = resident.history() != null;
+            return causality.exchangeDeps(segment, resident);
+        });
+        return exists[0];
+    }
+}

@@ -1,0 +1,117 @@
+package dev.weft.thread.call;
+
+import dev.weft.thread.api.Application;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.fencing.Rollbacks;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+
+/** Pauses a frame while its thread uses another object, and ends it. {@link Entries} makes frames. */
+public final class Frames {
+    private final Application app;
+    private final ResidentObjects residents;
+    private final Loans loans;
+    private final UnlockedWrites unlocked;
+    private final Rollbacks rollbacks;
+    private final Meters meters;
+
+    public Frames(
+            Application app,
+            ResidentObjects residents,
+            Loans loans,
+            UnlockedWrites unlocked,
+            Rollbacks rollbacks,
+            Meters meters) {
+        this.app = app;
+        this.residents = residents;
+        this.loans = loans;
+        this.unlocked = unlocked;
+        this.rollbacks = rollbacks;
+        this.meters = meters;
+    }
+
+    /**
+     * The thread is about to ask for an operation. Unless this throws, {@link #resume} must follow.
+     *
+     * @param saves false if the caller has already saved what the frame wrote without the monitor
+     */
+    void pause(ThreadSegment segment, boolean saves) {
+        Frame frame = segment.frame();
+        if (frame == null) {
+            return;
+        }
+        if (saves) {
+            unlocked.calling(segment);
+        }
+        try {
+            loans.awaitStamp(segment, frame.resident);
+        } catch (RuntimeException | Error e) {
+            unlocked.resumed(segment);
+            throw e;
+        }
+    }
+
+    /** The operation that the thread asked for at that time is over. */
+    void resume(ThreadSegment segment, Op op, long sinceNanos) {
+        meters.returned(segment.frame(), op, sinceNanos);
+        unlocked.resumed(segment);
+    }
+
+    /** Saves what the frame wrote without the monitor, and leaves it. */
+    void end(Frame frame) {
+        try {
+            unlocked.returning(frame);
+        } finally {
+            leave(frame);
+        }
+    }
+
+    /** Takes the frame off its thread and its object. */
+    void leave(Frame frame) {
+        ResidentObject resident = frame.resident;
+        ThreadSegment segment = frame.segment;
+        boolean mustStay = frame.maybeBody() != null && app.mustStay(frame.maybeBody());
+        try (var _ = segment.local.loop.lock()) {
+            if (frame.maybeBody() == resident.body()) {
+                resident.setMustStay(mustStay);
+                if (mustStay && segment.locks().held() > 0) {
+                    residents.pin(segment, resident);
+                }
+                if (frame.isInHold()) {
+                    resident.addToHold(frame.touched());
+                } else if (segment.death() != null && frame.touched() != 0) {
+                    rollbacks.leftDirty(segment, resident, frame.touched());
+                }
+            }
+            // Others may read what a dead thread has written until it is undone.
+            if (segment.death() == null ? !Causality.isIndependent(frame) : frame.touched() != 0) {
+                Causality.exchangeDepsOnExit(segment, resident);
+            }
+            resident.pop(frame);
+        }
+    }
+
+    /** The operation is over on the object's owner, and gives up its use of the object, unless it has already. */
+    void finish(Route route) {
+        ThreadSegment segment = route.segment;
+        ResidentObject resident = route.resident;
+        if (resident == null) {
+            return;
+        }
+        route.resident = null;
+        try {
+            loans.awaitStamp(segment, resident);
+        } finally {
+            try (var _ = segment.local.loop.lock()) {
+                meters.served(segment, route.frame, route.foundNanos);
+                residents.leave(resident);
+            }
+        }
+    }
+}

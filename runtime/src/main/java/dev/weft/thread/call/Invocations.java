@@ -1,0 +1,95 @@
+package dev.weft.thread.call;
+
+import dev.weft.thread.api.Application;
+import dev.weft.thread.jvm.OutOfMemory;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.save.Restorer;
+import dev.weft.thread.save.Saves;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.List;
+import java.util.Objects;
+
+/** Runs one method on its object's owner: enters the object, calls the application, and leaves and releases. */
+public final class Invocations {
+
+    private final Application app;
+    private final Entries entries;
+    private final Frames frames;
+    private final Monitors monitors;
+    private final Saves saves;
+    private final ThreadSegments segments;
+    private final Restorer restorer;
+
+    public Invocations(
+            Application app,
+            Entries entries,
+            Frames frames,
+            Monitors monitors,
+            Saves saves,
+            ThreadSegments segments,
+            Restorer restorer) {
+        this.app = app;
+        this.entries = entries;
+        this.frames = frames;
+        this.monitors = monitors;
+        this.saves = saves;
+        this.segments = segments;
+        this.restorer = restorer;
+    }
+
+    byte[] invoke(ThreadSegment segment, ResidentObject resident, Route route, byte[] request) {
+        try {
+            Entries.Entry entry = entries.ofCall(
+                    segment, resident, app.isSynchronized(resident.ref, request), route.op == Op.INVOKE_EXISTING);
+            try {
+                Frame frame = entries.begin(entry);
+                route.frame = frame;
+                Meters.entered(frame);
+                byte[] reply;
+                try {
+                    reply = app.invoke(frame, request);
+                } finally {
+                    frames.end(frame);
+                }
+                if (frame.wasResultRefused() && entry.holds()) {
+                    saves.refuse(segment, resident);
+                }
+                return reply;
+            } finally {
+                if (entry.holds()) {
+                    monitors.exit(segment, resident);
+                }
+            }
+        } catch (Entries.Absent _) {
+            return Reply.EMPTY;
+        } catch (RuntimeException | Error e) {
+            return failure(segment, e);
+        } finally {
+            frames.finish(route);
+        }
+    }
+
+    /** Gives no bytes, and runs nothing, if the hold is gone. */
+    byte[] invokeInHold(ThreadSegment segment, ResidentObject resident, Route route, TaskCalls.Request request) {
+        List<TaskGroup> groups;
+        try (var _ = segment.local.loop.lock()) {
+            groups = request.groups(resident, segments, restorer);
+        }
+        return groups == null
+                ? Reply.EMPTY
+                : TaskGroup.serve(groups, () -> invoke(segment, resident, route, request.call()));
+    }
+
+    private byte[] failure(ThreadSegment segment, Throwable thrown) {
+        OutOfMemory.inRuntime(thrown);
+        segment.checkAlive();
+        return app.failure(thrown instanceof BodyMaker.Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
+    }
+}

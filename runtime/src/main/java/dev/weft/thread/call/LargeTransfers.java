@@ -1,0 +1,258 @@
+package dev.weft.thread.call;
+
+import dev.weft.link.Links.Lane;
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.deadline.Deadlines;
+import dev.weft.thread.message.Message.Piece;
+import dev.weft.thread.message.Message.PieceTaken;
+import dev.weft.thread.message.Messenger;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
+
+/**
+ * Sends large arguments and results ahead of their thread, a few pieces at a time. Whole, they would be copied under
+ * the loop lock, and keep every other thread's calls and returns waiting in the lane behind them.
+ *
+ * <p>The head stays where it is meanwhile, so it can be interrupted. Its call or return then follows the pieces in
+ * their lane, with an empty payload. A thread therefore has at most one such value on its way to a member.
+ *
+ * <p>While pieces move, the waiting threads count as making progress. When none does, their {@link Deadlines} run.
+ */
+public final class LargeTransfers {
+    public static final int PIECE_BYTES = 64 << 10;
+    static final int LARGEST_WHOLE_BYTES = 4 * PIECE_BYTES;
+
+    /** Pieces that one peer has not yet taken. It is twice a lane's window, so that the lane stays full. */
+    public static final int WINDOW = 8;
+
+    private static final long STALLED_NANOS = 400 * Limits.MILLI;
+
+    /** A value on its way out. */
+    private static final class Sending {
+        final ThreadSegment segment;
+        final byte[] value;
+
+        /** Its stream's {@code piecesSent} at which it would be done, had it the stream to itself. */
+        final long due;
+
+        int sent;
+
+        Sending(ThreadSegment segment, byte[] value, long piecesSent) {
+            this.due = piecesSent + value.length / PIECE_BYTES;
+            this.segment = segment;
+            this.value = value;
+        }
+    }
+
+    /** What goes to one peer. A smaller value overtakes larger ones, but none waits for ever. */
+    private static final class Stream {
+        final PriorityQueue<Sending> waiting = new PriorityQueue<>(Comparator.comparingLong(sending -> sending.due));
+
+        /** The threads whose pieces the peer may hold, and whose heads have not followed yet. */
+        final List<ThreadSegment> ahead = new ArrayList<>();
+
+        long piecesSent;
+        int untaken;
+        long movedNanos;
+    }
+
+    /** A value on its way in. */
+    private static final class Receiving {
+        final long from;
+        final List<byte[]> pieces = new ArrayList<>();
+        boolean headArrived;
+
+        Receiving(long from) {
+            this.from = from;
+        }
+    }
+
+    private final Loop loop;
+    private final Messenger messenger;
+    private final ThreadSegments segments;
+    private final LongPredicate isGone;
+    private final Map<Long, Stream> streams = new LinkedHashMap<>();
+    private final Map<ThreadId, Receiving> received = new LinkedHashMap<>();
+    private boolean ticking;
+
+    public LargeTransfers(Loop loop, Messenger messenger, ThreadSegments segments, LongPredicate isGone) {
+        this.loop = loop;
+        this.messenger = messenger;
+        this.segments = segments;
+        this.isGone = isGone;
+    }
+
+    // The sender
+
+    /**
+     * Returns the payload for the call or return, once that may leave. On the segment's own thread, without the lock.
+     */
+    byte[] sendAhead(ThreadSegment segment, long to, Op op, byte[] value) {
+        if (value.length > LARGEST_WHOLE_BYTES && op == Op.INVOKE) {
+            send(segment, to, value);
+            return Reply.EMPTY;
+        }
+        return value;
+    }
+
+    Reply sendAhead(ThreadSegment segment, long to, Op op, Reply reply) {
+        return reply.payload().length <= LARGEST_WHOLE_BYTES
+                ? reply
+                : new Reply(reply.kind(), sendAhead(segment, to, op, reply.payload()));
+    }
+
+    private void send(ThreadSegment segment, long to, byte[] value) {
+        Sending sending;
+        try (var _ = loop.lock()) {
+            Stream stream = streams.computeIfAbsent(to, this::open);
+            sending = new Sending(segment, value, stream.piecesSent);
+            stream.waiting.add(sending);
+            stream.ahead.add(segment);
+            pump(to, stream);
+        }
+        segment.await(() -> sending.sent == value.length);
+    }
+
+    private Stream open(long to) {
+        messenger.expect(to, 1);
+        startTicking();
+        return new Stream();
+    }
+
+    private void pump(long to, Stream stream) {
+        while (stream.untaken < WINDOW && !stream.waiting.isEmpty()) {
+            Sending sending = stream.waiting.element();
+            int from = sending.sent;
+            sending.sent = Math.min(from + PIECE_BYTES, sending.value.length);
+            byte[] bytes = Arrays.copyOfRange(sending.value, from, sending.sent);
+            messenger.send(to, Lane.THREADS, new Piece(sending.segment.id, from == 0, bytes));
+            stream.piecesSent++;
+            stream.untaken++;
+            stream.movedNanos = loop.nanoTime();
+            if (sending.sent == sending.value.length) {
+                stream.waiting.remove();
+                sending.segment.wake();
+            }
+        }
+    }
+
+    public void taken(long from) {
+        Stream stream = streams.get(from);
+        if (stream != null) {
+            stream.untaken--;
+            pump(from, stream);
+        }
+    }
+
+    /** Returns whether the stream is over. */
+    private boolean tend(long to, Stream stream) {
+        stream.waiting.removeIf(sending -> sending.segment.death() != null);
+        stream.ahead.removeIf(segment -> {
+            if (segment.death() != null) {
+                messenger.send(to, Lane.THREADS, new Piece(segment.id, true, Reply.EMPTY));
+            }
+            return segment.death() != null || !segment.hasHead() || segments.get(segment.id) != segment;
+        });
+        boolean gone = isGone.test(to);
+        if (gone) {
+            for (Sending sending = stream.waiting.poll(); sending != null; sending = stream.waiting.poll()) {
+                sending.sent = sending.value.length;
+                sending.segment.wake();
+            }
+        } else if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
+            stream.waiting.forEach(sending -> sending.segment.progress.stall(loop.nanoTime()));
+        }
+        return gone || (stream.untaken == 0 && stream.ahead.isEmpty());
+    }
+
+    // The receiver
+
+    public void receive(long from, Piece piece) {
+        if (piece.bytes().length == 0) {
+            received.computeIfPresent(
+                    piece.thread(), (_, value) -> value.from == from && !value.headArrived ? null : value);
+            return;
+        }
+        if (piece.first()) {
+            received.put(piece.thread(), new Receiving(from));
+            startTicking();
+        }
+        Receiving value = received.get(piece.thread());
+        if (value != null) {
+            value.pieces.add(piece.bytes());
+        }
+        messenger.send(from, Lane.THREADS, new PieceTaken());
+    }
+
+    /** The thread's call or return has come, whether or not anything will take it up. */
+    void headArrived(ThreadId thread) {
+        Receiving value = received.isEmpty() ? null : received.get(thread);
+        if (value != null) {
+            value.headArrived = true;
+        }
+    }
+
+    /** The value for which a call's or return's payload stands. On the segment's own thread, without the lock. */
+    byte[] whole(ThreadSegment segment, Op op, byte[] payload) {
+        return payload.length == 0 && op == Op.INVOKE ? join(segment) : payload;
+    }
+
+    Reply whole(ThreadSegment segment, Op op, Reply reply) {
+        return reply.payload().length > 0 || op != Op.INVOKE ? reply : new Reply(reply.kind(), join(segment));
+    }
+
+    private byte[] join(ThreadSegment segment) {
+        Receiving value;
+        try (var _ = loop.lock()) {
+            segment.checkAlive(); // a dead thread's pieces may have been dropped
+            value = received.remove(segment.id);
+        }
+        if (value == null) {
+            return Reply.EMPTY;
+        }
+        ByteBuffer whole = ByteBuffer.allocate(
+                value.pieces.stream().mapToInt(piece -> piece.length).sum());
+        value.pieces.forEach(whole::put);
+        return whole.array();
+    }
+
+    private boolean isOrphan(ThreadId thread, Receiving value) {
+        ThreadSegment segment = segments.get(thread);
+        return value.headArrived ? segment == null || segment.death() != null : isGone.test(value.from);
+    }
+
+    private void startTicking() {
+        if (!ticking) {
+            ticking = true;
+            loop.schedule(Limits.TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        ticking = false;
+        received.entrySet().removeIf(of -> isOrphan(of.getKey(), of.getValue()));
+        streams.entrySet().removeIf(of -> {
+            boolean over = tend(of.getKey(), of.getValue());
+            if (over) {
+                messenger.expect(of.getKey(), -1);
+            }
+            return over;
+        });
+        if (!streams.isEmpty() || !received.isEmpty()) {
+            startTicking();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.weft.thread.call;
+
+import dev.weft.model.Ref;
+import dev.weft.placement.ShardMap;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.function.Predicate;
+
+/** Finds the member that can perform an operation. */
+public final class Owners {
+    /** How long newcomers give a contended, borrowed object to fall idle and go home. */
+    private static final long COURTESY_NANOS = 50 * Limits.MILLI;
+
+    private final LocalMember local;
+    private final ResidentObjects residents;
+    private final Loans loans;
+    private final Predicate<Ref> isLockedByStuck;
+
+    /** @param isLockedByStuck whether a dead thread that has not stopped holds a private lock in the object */
+    public Owners(LocalMember local, ResidentObjects residents, Loans loans, Predicate<Ref> isLockedByStuck) {
+        this.local = local;
+        this.residents = residents;
+        this.loans = loans;
+        this.isLockedByStuck = isLockedByStuck;
+    }
+
+    /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
+    boolean find(Route route) {
+        ThreadSegment segment = route.segment;
+        route.owner = locate(route);
+        if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
+            segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
+            segment.checkAlive();
+        }
+        if (route.owner == 0) {
+            route.delayed = true;
+            segment.waitsFor(route.shard);
+            segment.stall();
+        }
+        return route.owner != 0;
+    }
+
+    private String whyUnserved(Route route) {
+        boolean shardIsKept = local.view().hasUnclaimedLoans(route.shard)
+                && !local.view().stuck().isEmpty();
+        return shardIsKept || isLockedByStuck.test(route.ref)
+                ? "it has lost its node, and stays closed until a dead thread has stopped; see `weft locks`"
+                : "its shard has no primary with enough intact copies";
+    }
+
+    private long locate(Route route) {
+        ShardMap map = local.view().shards();
+        if (map.count() == 0) {
+            return 0;
+        }
+        Ref ref = route.ref;
+        int shard = route.op.isForShard() ? Integer.parseInt(ref.key()) : ref.shard(map.count());
+        route.shard = shard;
+        if (!route.op.isForShard()) {
+            long holder = route.segment.holdingMember(ref);
+            if (holder != 0 && holder != local.self) {
+                return holder;
+            }
+            ResidentObject found = residents.get(shard, ref);
+            if (found != null) {
+                return found.isDiscarded() || (holder == 0 && givesWay(route, found)) ? 0 : use(route, found);
+            }
+        }
+        if (local.serves(shard)) {
+            return route.op.isForShard() ? local.self : open(route);
+        }
+        long next = route.hint != 0 ? route.hint : map.primary(shard);
+        route.hint = 0;
+        return unlessUseless(next);
+    }
+
+    private long open(Route route) {
+        long borrower = loans.borrower(route.ref);
+        if (borrower != 0) {
+            return unlessUseless(borrower);
+        }
+        boolean closed = local.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
+        return closed ? 0 : use(route, residents.open(route.ref, route.shard));
+    }
+
+    private long unlessUseless(long member) {
+        return member == local.self || local.isGone(member) ? 0 : member;
+    }
+
+    private static boolean givesWay(Route route, ResidentObject found) {
+        return found.isBorrowed()
+                && found.queueLength() > 0
+                && !found.hasWaiters()
+                && route.delayNanos() < COURTESY_NANOS;
+    }
+
+    private long use(Route route, ResidentObject found) {
+        residents.use(found);
+        route.resident = found;
+        route.foundNanos = local.loop.heldNanos();
+        return local.self;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.weft.thread.call;
+
+import dev.weft.model.Ref;
+import dev.weft.model.SavedState;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.History;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.timers.WakeUpKey;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+
+/** Runs each {@link Op} that is for a whole shard, on its primary. */
+public final class ShardOperations {
+    private static final Reply ELSEWHERE = Reply.of(Reply.Kind.MOVED, 0);
+
+    private final LocalMember local;
+    private final Application app;
+    private final ResidentObjects residents;
+    private final Loans loans;
+    private final BackupExports exports;
+    private final ShardWriter writer;
+    private final ObjIntConsumer<Ref> onWakeUp;
+
+    public ShardOperations(
+            LocalMember local,
+            Application app,
+            ResidentObjects residents,
+            Loans loans,
+            BackupExports exports,
+            ShardWriter writer,
+            ObjIntConsumer<Ref> onWakeUp) {
+        this.local = local;
+        this.app = app;
+        this.residents = residents;
+        this.loans = loans;
+        this.exports = exports;
+        this.writer = writer;
+        this.onWakeUp = onWakeUp;
+    }
+
+    Reply run(ThreadSegment segment, Op op, Route route, byte[] payload) {
+        if (op == Op.HAS_CLASS) {
+            return Reply.of(
+                    app.hasClass(new String(payload, StandardCharsets.UTF_8))); // may load it, so without the lock
+        }
+        int shard = route.shard;
+        try (var _ = local.loop.lock()) {
+            if (!local.serves(shard) || !local.membership.leased()) {
+                return ELSEWHERE;
+            }
+            return switch (op) {
+                case LIST -> list(segment, shard, route.ref.type());
+                case IS_EMPTY -> Reply.of(local.shards().isEmpty(shard));
+                case CUT -> exports.cut(segment.id.origin());
+                case RESUME -> exports.resume(segment.id.origin());
+                case EXPORT -> exports.page(segment, shard);
+                case IMPORT -> writer.takesWrites(shard) ? add(segment, shard, payload) : ELSEWHERE;
+                case KEEP_WAKE_UPS, DROP_WAKE_UPS ->
+                    writer.takesWrites(shard) ? changeWakeUps(segment, shard, op, payload) : ELSEWHERE;
+                default -> throw new IllegalArgumentException(op + " is for one object");
+            };
+        }
+    }
+
+    private Reply list(ThreadSegment segment, int shard, String type) {
+        Out out = new Out();
+        local.shards().refs(shard, Ref.prefix(type)).forEach(ref -> ref.write(out));
+        dependOnAll(segment, shard);
+        return Reply.done(out.toBytes());
+    }
+
+    /** Replaces nothing. An object that already has this very state is passed over, so a page can be sent again. */
+    private Reply add(ThreadSegment segment, int shard, byte[] page) {
+        for (SavedState added : SavedState.readAll(page)) {
+            Ref ref = added.ref();
+            byte[] value = History.of(added.state()).encode();
+            byte[] present = local.shards().read(shard, ref);
+            if (present == null && residents.get(ref) == null && loans.borrower(ref) == 0) {
+                writer.write(shard, ref, value);
+            } else if (!Arrays.equals(present, value)) {
+                return Reply.of(Reply.Kind.REFUSED, "a client has used " + ref + " meanwhile");
+            }
+        }
+        dependOnAll(segment, shard);
+        return Reply.DONE;
+    }
+
+    /** Either may be asked again. */
+    private Reply changeWakeUps(ThreadSegment segment, int shard, Op op, byte[] keys) {
+        for (In in = new In(keys); in.remaining() > 0; ) {
+            Ref key = Ref.read(in);
+            if (op == Op.DROP_WAKE_UPS) {
+                if (local.shards().read(shard, key) != null) {
+                    writer.write(shard, key, null);
+                }
+            } else {
+                addKey(shard, WakeUpKey.FLAG);
+                if (addKey(shard, key)) {
+                    onWakeUp.accept(key, shard);
+                }
+            }
+        }
+        dependOnAll(segment, shard);
+        return Reply.DONE;
+    }
+
+    private boolean addKey(int shard, Ref key) {
+        boolean isNew = local.shards().read(shard, key) == null;
+        if (isNew) {
+            writer.write(shard, key, History.of(Reply.EMPTY).encode());
+        }
+        return isNew;
+    }
+
+    private void dependOnAll(ThreadSegment segment, int shard) {
+        segment.dependOn(Deps.of(shard, local.shards().written(shard)));
+    }
+}

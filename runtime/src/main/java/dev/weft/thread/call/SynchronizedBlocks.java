@@ -1,0 +1,150 @@
+package dev.weft.thread.call;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.RemoteHold;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.Objects;
+
+/**
+ * A thread's side of a {@code synchronized} block: counts re-entries, and asks {@link Monitors} on the owner for the
+ * rest.
+ */
+public final class SynchronizedBlocks {
+    private final Loop loop;
+    private final Calls calls;
+    private final Monitors monitors;
+    private final UnlockedWrites unlocked;
+
+    public SynchronizedBlocks(Loop loop, Calls calls, Monitors monitors, UnlockedWrites unlocked) {
+        this.loop = loop;
+        this.calls = calls;
+        this.monitors = monitors;
+        this.unlocked = unlocked;
+    }
+
+    public void enter(ThreadSegment segment, Ref ref) {
+        long holder = segment.holdingMember(ref);
+        if (holder != 0) {
+            try (var _ = loop.lock()) {
+                segment.checkAlive();
+                segment.callChain().push(holder, segment.monitorName(ref));
+                return;
+            }
+        }
+        if (segment.innermost(ref) != null) {
+            Frame frame = Objects.requireNonNull(segment.frame());
+            enterOwn(frame);
+            Meters.entered(frame);
+            return;
+        }
+        try {
+            calls.perform(segment, Op.ENTER, ref, Reply.EMPTY);
+        } catch (ThreadFailedError e) {
+            try (var _ = loop.lock()) {
+                segment.popHold(ref); // it may have died with the monitor, waiting to go on; no exit will follow
+            }
+            throw e;
+        }
+        if (segment.holdingMember(ref) != segment.local.self) {
+            RemoteHold.begin(segment, ref);
+        }
+    }
+
+    /** Takes the monitor of the frame's own object. A refused release must not undo what the frame wrote before. */
+    private void enterOwn(Frame frame) {
+        try {
+            unlocked.calling(frame.segment);
+            monitors.enter(frame.segment, frame.resident);
+        } finally {
+            unlocked.resumed(frame.segment);
+        }
+    }
+
+    public void exit(ThreadSegment segment, Ref ref) {
+        if (segment.death() != null || segment.callChain().holdsTwice(segment.monitorName(ref))) {
+            try (var _ = loop.lock()) {
+                segment.popHold(ref);
+                if (segment.death() != null && segment.holdingMember(ref) == 0) {
+                    RemoteHold.end(segment, ref, TaskGroup.State.UNDONE, true);
+                }
+                segment.checkAlive();
+                return;
+            }
+        }
+        requireHold(segment, ref);
+        ResidentObject own = segment.innermost(ref);
+        if (own != null) {
+            try {
+                monitors.exit(segment, own);
+            } finally {
+                unlocked.released(segment);
+                segment.resume();
+            }
+            return;
+        }
+        try {
+            unlocked.calling(segment);
+        } finally {
+            exitElsewhere(segment, ref); // even if that save is refused
+        }
+    }
+
+    private void exitElsewhere(ThreadSegment segment, Ref ref) {
+        TaskGroup.State outcome = TaskGroup.State.UNDONE;
+        try {
+            calls.perform(segment, Op.EXIT, ref, Reply.EMPTY);
+            outcome = TaskGroup.State.RELEASED;
+        } finally {
+            RemoteHold.end(segment, ref, outcome, true);
+            try (var _ = loop.lock()) {
+                segment.popHold(ref);
+            }
+        }
+    }
+
+    /** A notify in the object's own code needs no route, and without a waiter it changes nothing. */
+    public void signal(ThreadSegment segment, Ref ref, boolean all) {
+        requireHold(segment, ref);
+        ResidentObject own = segment.innermost(ref);
+        if (own == null || own.holder() != segment) {
+            calls.perform(segment, all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
+        } else if (own.hasWaiters()) { // read without the lock, since only a holder can become a waiter
+            segment.await(() -> monitors.signal(own, all));
+        } else {
+            segment.checkAlive();
+        }
+    }
+
+    /** Runs an operation for which the segment must hold the monitor. */
+    public Reply use(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        requireHold(segment, ref);
+        if (op != Op.WAIT || segment.monitors.remoteHolds() == null) {
+            return calls.perform(segment, op, ref, payload);
+        }
+        TaskGroup.State outcome = TaskGroup.State.UNDONE;
+        try {
+            Reply interrupted = calls.perform(segment, op, ref, payload);
+            // An interrupt that came first has kept it from releasing. The owner tells by the token.
+            outcome = interrupted.yes() ? TaskGroup.State.OPEN : TaskGroup.State.RELEASED;
+            return interrupted;
+        } finally {
+            RemoteHold.end(segment, ref, outcome, false);
+        }
+    }
+
+    private static void requireHold(ThreadSegment segment, Ref ref) {
+        if (segment.holdingMember(ref) == 0) {
+            throw new IllegalMonitorStateException("current thread is not owner");
+        }
+    }
+}

@@ -1,0 +1,9 @@
+/**
+ * The path of a call. On the caller, {@link dev.weft.thread.call.Calls} finds the owner and sends the head there. On
+ * the owner, {@link dev.weft.thread.call.Arrivals} and {@link dev.weft.thread.call.IncomingCalls} give it a Java
+ * thread, {@link dev.weft.thread.call.Operations} runs it, and the head goes back. A call to an object on the same node
+ * goes straight from the first to the last.
+ *
+ * <p>Entering a monitor, waiting and deleting are calls too; see {@code Op}.
+ */
+package dev.weft.thread.call;

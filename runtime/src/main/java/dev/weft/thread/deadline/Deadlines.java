@@ -1,0 +1,294 @@
+package dev.weft.thread.deadline;
+
+import dev.weft.link.Links;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.head.PendingCall;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Message.Heartbeat;
+import dev.weft.thread.message.Message.Ping;
+import dev.weft.thread.message.Message.Unserved;
+import dev.weft.thread.message.OutageLength;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a thread's origin: fails the thread if faults hold up its call for 4 s (P6). Most errors come sooner, from an
+ * eviction. This needs no controller, and holds whatever becomes of the members in between.
+ *
+ * <p>A call fails when 4 s have passed since it began and since {@link Heartbeats} last said that its head was making
+ * progress, or when a member of the chain in that heartbeat has not been heard for 4 s.
+ *
+ * <p>Load must fail nobody, so an overdue call is spared while this member, or one that has its threads, is short of
+ * CPU. The excuse gains it no time, and holds only while evictions do the job instead: the controllers evict in time,
+ * and the thread has not waited to join or for a shard that is out of service. Threads that queue for a lock would each
+ * wait their 4 s for such a shard in turn. So after a {@linkplain OutageLength#LONG long outage} the call fails 4 s
+ * after it began.
+ */
+public final class Deadlines {
+    /** A busy member says so once a period, and may be late with that. */
+    private static final long BUSY_NANOS = 2 * Heartbeats.PERIOD_NANOS;
+
+    /** A call that is due within this is looked at in each tick, and not only in each period. */
+    private static final long NEAR_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
+
+    /** A head is first reported at most this long after it passed a member, which may have been silent since. */
+    private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
+
+    /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
+    private static final class Watch {
+        private final PendingCall call;
+
+        /** The member whose heartbeat last named the thread, or 0. */
+        private long head;
+
+        private long progressAt;
+        private long[] chain = Baggage.NONE;
+
+        private OutageLength outage = OutageLength.NONE;
+        private int unservedShard;
+        private long unservedAt;
+
+        private Watch(PendingCall call) {
+            this.call = call;
+        }
+    }
+
+    /** A member that heartbeats name. Times are by {@link #clock}. */
+    private static final class Peer {
+        private long heardAt;
+        private long namedAt;
+        private long pingedAt;
+    }
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final PauseDetector pauses;
+    private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongOpenHashSet silent = new LongOpenHashSet();
+
+    /** Only calls that have been seen to last have one. Those that are over are swept out once a period. */
+    private final Map<ThreadSegment, Watch> watches = new HashMap<>();
+
+    private long sweptAt;
+
+    /** Calls that may fall due before the next scan. */
+    private final Set<ThreadSegment> near = new LinkedHashSet<>();
+
+    private final long joinedNanos;
+    private long pausedNanos;
+
+    /** By {@link #clock}. */
+    private long busyUntil;
+
+    /** As of the last tick. */
+    private boolean loadExcuses;
+
+    public Deadlines(LocalMember local, ThreadSegments segments, PauseDetector pauses) {
+        this.local = local;
+        this.segments = segments;
+        this.pauses = pauses;
+        joinedNanos = local.loop.nanoTime();
+        busyUntil = joinedNanos;
+        sweptAt = joinedNanos;
+    }
+
+    /** It stands still while this process is paused. */
+    private long clock() {
+        return local.loop.nanoTime() - pausedNanos;
+    }
+
+    public void heard(long from, Heartbeat heartbeat) {
+        long now = clock();
+        if (heartbeat.busy()) {
+            busyUntil = now + BUSY_NANOS;
+        }
+        long[] heads = heartbeat.heads();
+        for (int start = 0, end; start < heads.length; start = end + 1) {
+            end = start + 1;
+            while (heads[end] != 0) {
+                end++;
+            }
+            Watch watch = watch(segments.get(new ThreadId(local.self, heads[start])));
+            if (watch != null) {
+                watch.head = from;
+                madeProgress(watch, Arrays.copyOfRange(heads, start + 1, end), now);
+            }
+        }
+        Peer peer = peers.get(from);
+        if (peer != null) {
+            peer.heardAt = now;
+            silent.remove(from);
+        }
+    }
+
+    private void madeProgress(Watch watch, long[] chain, long now) {
+        for (long member : chain) {
+            Peer peer = peers.get(member);
+            if (peer == null) {
+                peer = new Peer();
+                peer.heardAt = now - Math.min(now - watch.progressAt, FIRST_REPORT_NANOS);
+                peer.pingedAt = peer.heardAt;
+                peers.put(member, peer);
+            }
+            peer.namedAt = now;
+        }
+        watch.chain = chain;
+        watch.progressAt = now;
+        if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+            watch.outage = OutageLength.NONE;
+        }
+    }
+
+    public void told(Unserved unserved) {
+        ThreadSegment segment = segments.get(unserved.thread());
+        Watch watch = watch(segment);
+        if (segment != null && watch != null) {
+            watch.unservedShard = unserved.shard();
+            watch.outage = Collections.max(List.of(watch.outage, unserved.outage()));
+            watch.unservedAt = clock();
+            examine(segment);
+        }
+    }
+
+    /** Null unless this is the origin of a living thread that is in a call. */
+    private @Nullable Watch watch(@Nullable ThreadSegment segment) {
+        if (segment == null || segment.lifetime() == null || segment.death() != null) {
+            return null;
+        }
+        PendingCall call = segment.calls.pending();
+        while (call != null && call.outer != null) {
+            call = call.outer;
+        }
+        if (call == null) {
+            return null;
+        }
+        Watch watch = watches.get(segment);
+        if (watch == null || watch.call != call) {
+            watch = newWatch(call);
+            watches.put(segment, watch);
+        }
+        return watch;
+    }
+
+    /** The member whose heartbeat last named the thread's present call, or 0. */
+    public long lastHeardAt(ThreadId thread) {
+        Watch watch = watch(segments.get(thread));
+        return watch == null ? 0 : watch.head;
+    }
+
+    private long age(PendingCall call) {
+        return local.loop.nanoTime() - call.sinceNanos;
+    }
+
+    /**
+     * A call is seen within a period. If it seems older, it waited for this member to join, or this process was slow.
+     */
+    private Watch newWatch(PendingCall call) {
+        boolean waitedToJoin = joinedNanos - call.sinceNanos > 0;
+        boolean paused = !waitedToJoin && pauses.thawedNanos(local.loop.nanoTime()) - call.sinceNanos > 0;
+        Watch watch = new Watch(call);
+        watch.progressAt = clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
+        watch.unservedAt = watch.progressAt;
+        watch.outage = waitedToJoin ? OutageLength.SHORT : OutageLength.NONE;
+        return watch;
+    }
+
+    public boolean isIdle() {
+        return peers.isEmpty() && watches.isEmpty();
+    }
+
+    /** Call for each thread of this origin once a period. */
+    void examine(ThreadSegment segment) {
+        if (mayFallDue(segment)) {
+            near.add(segment);
+        }
+    }
+
+    /** {@code elapsed} is the time since the last tick. */
+    public void tick(long elapsed) {
+        long real = local.loop.nanoTime();
+        if (pauses.thawedNanos(real) == real) {
+            pausedNanos += elapsed;
+        }
+        if (pauses.isBusy()) {
+            busyUntil = clock() + BUSY_NANOS;
+        }
+        boolean excusedBefore = loadExcuses;
+        loadExcuses = busyUntil - clock() > 0 && local.membership.evictsInTime();
+        int silentBefore = silent.size();
+        long now = clock();
+        peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
+        if (!loadExcuses && (excusedBefore || silent.size() > silentBefore)) {
+            segments.scan(this::examine, () -> {});
+        }
+        near.removeIf(segment -> !mayFallDue(segment));
+        if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
+            sweptAt = now;
+            watches.keySet().removeIf(segment -> segment.calls.pending() == null || segment.death() != null);
+        }
+    }
+
+    private boolean keepWatching(long member, Peer peer, long now) {
+        // By then each thread that named it has named another chain, or failed.
+        if (now - peer.namedAt > Limits.FAULT_TIMEOUT_NANOS || local.isGone(member)) {
+            silent.remove(member);
+            return false;
+        }
+        if (now - peer.heardAt > Limits.FAULT_TIMEOUT_NANOS) {
+            silent.add(member);
+        }
+        // A member with a head of this origin's speaks by itself, a tick late at most.
+        if (now - Math.max(peer.heardAt, peer.pingedAt) > Heartbeats.PERIOD_NANOS + Limits.TICK_NANOS) {
+            peer.pingedAt = now;
+            local.send(member, Links.Lane.URGENT, new Ping());
+        }
+        return true;
+    }
+
+    /** Fails the thread if it is due. Otherwise returns whether it may be before it is next examined. */
+    private boolean mayFallDue(ThreadSegment segment) {
+        Watch watch = watch(segment);
+        if (watch == null) {
+            return false;
+        }
+        if (loadExcuses && watch.outage == OutageLength.NONE) {
+            return false;
+        }
+        long used = watch.outage == OutageLength.LONG ? age(watch.call) : clock() - watch.progressAt;
+        String reason = used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch);
+        if (reason != null) {
+            segment.kill(reason);
+        }
+        return reason == null && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS;
+    }
+
+    private @Nullable String silence(Watch watch) {
+        for (int i = 0; i < watch.chain.length && !silent.isEmpty(); i++) {
+            if (silent.contains(watch.chain[i])) {
+                return local.nameOf(watch.chain[i]) + " has not answered " + local.nameOf(local.self) + " for 4 s";
+            }
+        }
+        return null;
+    }
+
+    private String whyLate(Watch watch) {
+        if (watch.outage == OutageLength.LONG) {
+            return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
+        }
+        long owner = watch.call.owner();
+        return "a call to " + watch.call.ref + " was held up for 4 s by a failure"
+                + (owner == 0 ? "" : (local.isGone(owner) ? ": " : "; it went to ") + local.nameOf(owner));
+    }
+}

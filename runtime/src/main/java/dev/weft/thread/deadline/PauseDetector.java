@@ -1,0 +1,47 @@
+package dev.weft.thread.deadline;
+
+import dev.weft.thread.base.Limits;
+
+/** Tells from the lateness of a member's ticks whether its process has been paused, and whether it is short of CPU. */
+public final class PauseDetector {
+    private static final long LATE_NANOS = Limits.TICK_NANOS + 50 * Limits.MILLI;
+    private static final long PAUSED_NANOS = 3 * Limits.TICK_NANOS;
+
+    /** A pause or a collection makes a tick or two slow. */
+    private static final int SLOW_TICKS_OF_TEN = 3;
+
+    private long tickNanos;
+    private long thawedNanos;
+
+    /** A bit for each of the last ten ticks. */
+    private int slowTicks;
+
+    public PauseDetector(long now) {
+        tickNanos = now;
+        thawedNanos = now - Limits.START_WAIT_NANOS; // before any call that it can meet
+    }
+
+    /** The ticks go on after the member was idle. */
+    public void resume(long now) {
+        tickNanos = now;
+    }
+
+    /** Returns the time since the last tick. */
+    public long tick(long now, boolean threadsQueue) {
+        long elapsed = now - tickNanos;
+        thawedNanos = thawedNanos(now);
+        boolean slow = threadsQueue || (elapsed > LATE_NANOS && thawedNanos != now);
+        slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & 0x3ff;
+        tickNanos = now;
+        return elapsed;
+    }
+
+    /** When the last pause ended. Threads may run before the tick that would notice it. */
+    long thawedNanos(long now) {
+        return now - tickNanos > PAUSED_NANOS ? now : thawedNanos;
+    }
+
+    boolean isBusy() {
+        return Integer.bitCount(slowTicks) >= SLOW_TICKS_OF_TEN;
+    }
+}

@@ -1,0 +1,111 @@
+package dev.weft.thread.fencing;
+
+import dev.weft.thread.head.Outcall;
+import dev.weft.thread.state.Death;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One member's record of a dead thread, from its {@link Death} until it is fenced. */
+final class DeadThread {
+    /**
+     * "Runs" means in a shared call or monitor on this member, or on one that {@link LostMonitors} awaits.
+     *
+     * <pre>
+     * UNWINDING -> STOPPED     it no longer runs
+     * UNWINDING -> STUCK       it has run for too long
+     * STUCK     -> STOPPED     it no longer runs
+     * STOPPED   -> UNWINDING   an eviction has taken a later member of its chain, so the earlier ones must be asked
+     * STOPPED   -> FENCED      its {@link TerminationEcho} says that it has stopped everywhere, or this member is expelled
+     * </pre>
+     */
+    enum State {
+        /** The member's report to the barrier waits for it. */
+        UNWINDING,
+        /** The report lists it, so that its monitors stay locked. */
+        STUCK,
+        STOPPED,
+        /** Its writes are undone and its monitors freed. */
+        FENCED;
+
+        private boolean mayBecome(State next) {
+            return switch (this) {
+                case UNWINDING -> next == STOPPED || next == STUCK;
+                case STUCK -> next == STOPPED;
+                case STOPPED -> next == UNWINDING || next == FENCED;
+                case FENCED -> false;
+            };
+        }
+    }
+
+    final ThreadSegment segment;
+    final Death death;
+    final TerminationEcho echo;
+    final LostMonitors lostMonitors;
+
+    /** The monitors and private locks that the thread held anywhere, as far as this member knows. */
+    final List<Long> monitors;
+
+    /** Shards whose next primaries must open no object until the thread is fenced. */
+    final List<Long> closedShards = new ArrayList<>(0);
+
+    /** While it is unwinding: since when, and the last epoch that the member may report meanwhile. */
+    long unwindingSinceNanos;
+
+    long lastReportableEpoch;
+
+    private State state = State.STOPPED;
+
+    /** Call at the moment of the death, since unwinding takes the call chain apart. It passes the death on. */
+    DeadThread(ThreadSegment segment, Death death, TerminationEcho.Cluster cluster) {
+        this.segment = segment;
+        this.death = death;
+        monitors = new ArrayList<>(segment.callChain().monitors());
+        monitors.addAll(segment.locks().anchoredObjects());
+        List<TerminationEcho.Callee> callees = callees(segment);
+        Outcall call = segment.calls.outcall();
+        boolean entering = call != null && call.enters && call.reply() != null;
+        echo = new TerminationEcho(cluster, segment.id, death.reason);
+        echo.begin(segment.callChain(), callees);
+        lostMonitors = new LostMonitors(
+                cluster, segment.id, death.reason, segment.callChain(), callees, segment.hasHead() && !entering);
+        segment.locks().anchorMembers().forEach(lostMonitors::alsoUses);
+    }
+
+    /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */
+    static List<TerminationEcho.Callee> callees(ThreadSegment segment) {
+        List<TerminationEcho.Callee> callees = new ArrayList<>(1);
+        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
+            if (call.reply() == null || call.enters) {
+                callees.add(new TerminationEcho.Callee(call.target, call.chainSize));
+            }
+        }
+        return callees;
+    }
+
+    State state() {
+        return state;
+    }
+
+    void moveTo(State next) {
+        if (!state.mayBecome(next)) {
+            throw new IllegalStateException("thread " + segment.id + " cannot go from " + state + " to " + next);
+        }
+        state = next;
+    }
+
+    /**
+     * A caller that is outside all objects and monitors has only the runtime's frames to leave. A client has mostly
+     * such.
+     */
+    boolean runsHere() {
+        return segment.isInside()
+                && (segment.lifetime() == null
+                        || segment.frame() != null
+                        || segment.loadingHere() != null
+                        || segment.locks().anchors().length > 0
+                        || (segment.calls.outcall() != null && segment.calls.outcall().enters)
+                        || segment.callChain().size() > 1
+                        || !segment.callChain().monitors().isEmpty());
+    }
+}

@@ -1,0 +1,271 @@
+package dev.weft.thread.fencing;
+
+import dev.weft.loop.Attention;
+import dev.weft.loop.Loop;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.fencing.DeadThread.State;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each {@link DeadThread} through its states, and clears up after it once it is fenced.
+ *
+ * <p>No thread unwinds for longer than {@link #LONGEST_UNWINDING_NANOS} before it is listed as stuck. So a member whose
+ * loop runs well enough to keep its lease also reports to the barrier. That time decides only what is listed, never
+ * what is freed.
+ */
+final class DeadThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(DeadThreads.class);
+    private static final long CHECK_NANOS = 2 * Limits.MILLI;
+    private static final long WAITING_CHECK_NANOS = 50 * Limits.MILLI;
+
+    /**
+     * A check polls the threads that still unwind. The pause after it grows with them, or they would get no time to.
+     */
+    private static final long PAUSE_NANOS_PER_DEAD = 4_000;
+
+    /** Cold code on a busy core is slower than that, so the pause is also this many times as long as the last check. */
+    private static final int PAUSE_PER_CHECK = 12;
+
+    /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
+    private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
+
+    private static final long LONGEST_UNWINDING_NANOS = 2_000 * Limits.MILLI;
+
+    private static final int LOGGED_THREADS = 5;
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final Rollbacks rollbacks;
+    private final Origin origin;
+    private final BarrierReport report;
+    private final LongSupplier searchedEpoch;
+
+    private final Map<ThreadSegment, DeadThread> unfenced = new LinkedHashMap<>();
+
+    /** Those that are polled. Only a message or a view can move the others on. */
+    private final Set<DeadThread> watched = new LinkedHashSet<>();
+
+    private final SlicedScan<DeadThread> pass;
+
+    private Loop.@Nullable Timer timer;
+    private boolean checkIsNear;
+    private long lastCheckNanos;
+    private long passStartNanos;
+    private boolean anyRuns;
+    private boolean anyUnwinds;
+    private boolean anyNewlyStuck;
+    private boolean attention;
+
+    /** @param searchedEpoch see {@link EvictionScan#searchedEpoch} */
+    DeadThreads(
+            LocalMember local,
+            ThreadSegments segments,
+            Rollbacks rollbacks,
+            Origin origin,
+            BarrierReport report,
+            LongSupplier searchedEpoch) {
+        this.local = local;
+        this.segments = segments;
+        this.rollbacks = rollbacks;
+        this.origin = origin;
+        this.report = report;
+        this.searchedEpoch = searchedEpoch;
+        pass = new SlicedScan<>(local.loop, this::review, this::passEnded);
+    }
+
+    /** Null unless the segment is dead and not yet fenced. */
+    @Nullable
+    DeadThread get(@Nullable ThreadSegment segment) {
+        return unfenced.get(segment);
+    }
+
+    /** Makes a thread that has just died notice it. */
+    void add(DeadThread thread) {
+        unfenced.put(thread.segment, thread);
+        interruptIfAsleep(thread);
+        setAttention(true);
+        if (thread.lostMonitors.askIfNeeded() || thread.runsHere()) {
+            beginUnwinding(thread);
+        }
+        reviewSoon(thread);
+    }
+
+    /** Comes before the member reports the eviction. */
+    void memberLost(DeadThread thread) {
+        if (thread.lostMonitors.askIfNeeded() && thread.state() == State.STOPPED) {
+            beginUnwinding(thread);
+            reviewSoon(thread);
+        }
+    }
+
+    private void beginUnwinding(DeadThread thread) {
+        thread.unwindingSinceNanos = local.loop.nanoTime();
+        thread.lastReportableEpoch = searchedEpoch.getAsLong();
+        report.move(thread, State.UNWINDING);
+    }
+
+    /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
+    private static void interruptIfAsleep(DeadThread thread) {
+        ThreadSegment segment = thread.segment;
+        if (segment.thread() != null
+                && !segment.isBlocked()
+                && (segment.isStarted() || segment.isInside())
+                && !ClassInits.isRunning(segment.thread())) {
+            segment.wakeWithInterrupt(thread.death);
+        }
+    }
+
+    void reviewSoon(DeadThread thread) {
+        watched.add(thread);
+        if (pass.isUnderWay()) {
+            pass.add(thread);
+        }
+        if (!checkIsNear) {
+            scheduleCheck(CHECK_NANOS);
+        }
+    }
+
+    void reviewAllSoon() {
+        for (DeadThread thread : List.copyOf(unfenced.values())) {
+            if (!watched.contains(thread)) {
+                reviewSoon(thread);
+            }
+        }
+    }
+
+    private void scheduleCheck(long nanos) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        checkIsNear = nanos <= CHECK_NANOS;
+        timer = local.loop.schedule(Math.max(nanos, pauseNanos()), this::check);
+    }
+
+    private long pauseNanos() {
+        return Math.min(
+                Math.max(watched.size() * PAUSE_NANOS_PER_DEAD, lastCheckNanos * PAUSE_PER_CHECK), Limits.TICK_NANOS);
+    }
+
+    private void check() {
+        checkIsNear = false;
+        if (!pass.isUnderWay()) {
+            passStartNanos = local.loop.nanoTime();
+            anyRuns = false;
+            anyUnwinds = false;
+            pass.run(watched);
+        }
+    }
+
+    private void passEnded() {
+        rollbacks.undoDirtyFields();
+        setAttention(anyRuns && !watched.isEmpty());
+        lastCheckNanos = watched.isEmpty() ? 0 : local.loop.nanoTime() - passStartNanos;
+        if (anyNewlyStuck) {
+            anyNewlyStuck = false;
+            LOG.warn(
+                    "{} dead threads have not stopped, and keep their locks until they have, such as {}",
+                    report.stuck().size(),
+                    report.stuck().stream()
+                            .limit(LOGGED_THREADS)
+                            .map(thread -> thread.segment.id)
+                            .toList());
+        }
+        report.send(searchedEpoch.getAsLong());
+        if (!watched.isEmpty() && !checkIsNear) {
+            scheduleCheck(anyUnwinds ? CHECK_NANOS : WAITING_CHECK_NANOS);
+        }
+    }
+
+    private void review(DeadThread thread) {
+        if (!watched.contains(thread)) {
+            return; // it joined the pass twice
+        }
+        ThreadSegment segment = thread.segment;
+        boolean graceIsOver = local.loop.nanoTime() - thread.death.atNanos > Limits.GRACE_NANOS;
+        boolean inside = segment.isInside();
+
+        // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
+        boolean runs =
+                inside || (segment.lifetime() != null && segment.lifetime().runsOn());
+        if (segment.lifetime() != null && (!runs || graceIsOver)) {
+            origin.failed(segment);
+        }
+        if (runs && graceIsOver) {
+            interruptIfAsleep(thread);
+        }
+        anyRuns |= runs;
+        updateState(thread);
+        if (inside) {
+            anyUnwinds |= thread.state() != State.STUCK;
+        } else {
+            clearUp(thread);
+        }
+        if (!runs && thread.state() != State.UNWINDING) {
+            watched.remove(thread);
+        }
+    }
+
+    private void updateState(DeadThread thread) {
+        boolean runsHere = thread.runsHere();
+        if (!runsHere) {
+            thread.lostMonitors.stoppedHere();
+        }
+        State state = thread.state();
+        if (state != State.UNWINDING && state != State.STUCK) {
+            return;
+        }
+        if (!runsHere && (local.expelled() != null || !thread.lostMonitors.awaitsAnswers())) {
+            report.move(thread, State.STOPPED);
+        } else if (state == State.UNWINDING
+                && local.loop.nanoTime() - thread.unwindingSinceNanos > stuckNanos(thread, runsHere)) {
+            report.move(thread, State.STUCK);
+            anyNewlyStuck = true;
+        }
+    }
+
+    /** One that is blocked in the runtime, or on another member, may only await its turn. */
+    private long stuckNanos(DeadThread thread, boolean runsHere) {
+        long nanos = Limits.STUCK_NANOS + unfenced.size() * STUCK_NANOS_PER_DEAD;
+        return runsHere && !thread.segment.isBlocked()
+                ? Math.min(nanos, LONGEST_UNWINDING_NANOS)
+                : LONGEST_UNWINDING_NANOS;
+    }
+
+    /** The segment has left all shared calls and monitors here. */
+    private void clearUp(DeadThread thread) {
+        ThreadSegment segment = thread.segment;
+        rollbacks.stopped(segment);
+        boolean holdsAnything = rollbacks.awaitsFence(segment) || !thread.closedShards.isEmpty();
+        if (thread.state() == State.STOPPED && (local.expelled() != null || thread.echo.advance(holdsAnything))) {
+            report.move(thread, State.FENCED);
+            unfenced.remove(segment);
+            segments.remove(segment);
+        }
+        if (thread.state() == State.FENCED) {
+            rollbacks.fenced(segment);
+        }
+    }
+
+    private void setAttention(boolean wanted) {
+        if (wanted && !attention) {
+            Attention.raise();
+        } else if (attention && !wanted) {
+            Attention.lower();
+        }
+        attention = wanted;
+    }
+}

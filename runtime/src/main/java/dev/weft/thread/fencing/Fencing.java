@@ -1,0 +1,250 @@
+package dev.weft.thread.fencing;
+
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.Dead;
+import dev.weft.thread.message.Message.Stopped;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.state.Death;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Declares threads dead, so that they are stopped and their monitors are freed once no part of them can run (P6, P7).
+ *
+ * <p>A thread dies on this member when a member of its call chain or a callee is evicted, an operator condemns it,
+ * another member says {@link Dead}, or this member gives up on it. The origin is told, and so are the later members of
+ * its chain. From then on it is a {@link DeadThread}, which {@link DeadThreads} follows up.
+ */
+public final class Fencing implements TerminationEcho.Cluster {
+    private static final Logger LOG = LoggerFactory.getLogger(Fencing.class);
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final Interrupts interrupts;
+    private final BarrierReport report;
+    private final DeadThreads dead;
+    private final EvictionScan evictionScan;
+
+    /** An eviction can bring tens of thousands of notices at once. */
+    private final SlicedScan<Runnable> notices;
+
+    /** What all members have reported, as of the last view. */
+    private List<View.Stuck> stuck = List.of();
+
+    private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
+    private final Set<ThreadId> stuckThreads = new HashSet<>();
+    private long stableEpoch;
+
+    public Fencing(
+            LocalMember local,
+            ThreadSegments segments,
+            Interrupts interrupts,
+            Rollbacks rollbacks,
+            Origin origin,
+            Loans loans) {
+        this.local = local;
+        this.segments = segments;
+        this.interrupts = interrupts;
+        evictionScan = new EvictionScan(local, segments, this);
+        report = new BarrierReport(local, loans::unclaimed);
+        dead = new DeadThreads(local, segments, rollbacks, origin, report, evictionScan::searchedEpoch);
+        notices = new SlicedScan<>(local.loop, Runnable::run, () -> {});
+    }
+
+    /** Gives up on the thread. */
+    public void kill(ThreadSegment segment, String reason) {
+        if (segment.death() == null) {
+            DeadThread thread = declareDead(segment, reason);
+            if (!thread.lostMonitors.hasToldOrigin()) {
+                thread.echo.tellOrigin();
+            }
+        }
+    }
+
+    /**
+     * As {@link #kill}, for a thread in an object that the shard's next primary must not open until the thread is
+     * fenced.
+     */
+    void killBeforeFailover(ThreadSegment segment, int shard, String reason) {
+        kill(segment, reason);
+        DeadThread thread = dead.get(segment);
+        if (thread != null) {
+            report.keepClosed(thread, shard);
+        }
+    }
+
+    /** The view shows that a member which the living thread needs is gone. */
+    void lost(ThreadSegment segment, long member, String reason) {
+        // The member that called the lost one tells the origin. Of those behind it, only the head does, to be sure.
+        CallChain callChain = segment.callChain();
+        if (segment.hasHead()
+                || TerminationEcho.indexOf(callChain, member) > TerminationEcho.indexOf(callChain, local.self)) {
+            kill(segment, reason);
+        } else {
+            declareDead(segment, reason);
+        }
+    }
+
+    /** The view shows that some member is gone, and the thread was dead before. */
+    void lostAfterDeath(ThreadSegment segment) {
+        DeadThread thread = dead.get(segment);
+        if (thread != null) {
+            dead.memberLost(thread);
+        }
+    }
+
+    private DeadThread declareDead(ThreadSegment segment, String reason) {
+        LOG.debug("thread {} failed: {}", segment.id, reason);
+        Death death = segment.markDead(reason);
+        DeadThread thread = new DeadThread(segment, death, this);
+        interrupts.arrived(segment);
+        segment.wake();
+        dead.add(thread);
+        return thread;
+    }
+
+    /** Null if the thread is fenced here, or has no part here. */
+    private @Nullable DeadThread ensureDead(@Nullable ThreadSegment segment, String reason) {
+        return segment != null && segment.death() == null ? declareDead(segment, reason) : dead.get(segment);
+    }
+
+    public void told(long from, Dead notice) {
+        notices.add(() -> {
+            DeadThread thread = ensureDead(segments.get(notice.thread()), notice.reason());
+            if (thread == null) {
+                TerminationEcho.answerAtOnce(this, from, notice.thread(), notice.answer());
+            } else if (notice.answer() == Dead.Answer.WHEN_STOPPED_THERE) {
+                thread.lostMonitors.asked(from, notice);
+                dead.reviewSoon(thread);
+            } else {
+                thread.echo.asked(from, notice.answer());
+            }
+        });
+    }
+
+    public void confirmed(long from, Stopped answer) {
+        DeadThread thread = dead.get(segments.get(answer.thread()));
+        if (thread != null && (answer.local() ? thread.lostMonitors.answered(from) : thread.echo.answered(from))) {
+            dead.reviewSoon(thread);
+        }
+    }
+
+    public void viewChanged(View view) {
+        view.condemned().forEach((thread, reason) -> {
+            ThreadSegment segment = segments.get(thread);
+            if (segment != null) {
+                kill(segment, reason);
+            }
+        });
+        boolean anyGone = evictionScan.viewChanged(view);
+        if (readStuck(view) || anyGone || view.stableEpoch() != stableEpoch) {
+            dead.reviewAllSoon();
+        }
+        stableEpoch = view.stableEpoch();
+    }
+
+    /** Returns whether the list has changed. */
+    private boolean readStuck(View view) {
+        if (view.stuck().equals(stuck)) {
+            return false;
+        }
+        stuck = view.stuck();
+        stuckMonitors.clear();
+        stuckThreads.clear();
+        for (View.Stuck listed : stuck) {
+            stuckMonitors.addAll(listed.monitors());
+            stuckThreads.add(listed.thread());
+        }
+        return true;
+    }
+
+    /** An evicted member that the call chain names, or 0. */
+    public long goneFrom(CallChain callChain) {
+        for (int i = 0; i < callChain.size(); i++) {
+            if (local.isGone(callChain.member(i))) {
+                return callChain.member(i);
+            }
+        }
+        return 0;
+    }
+
+    /** Only the head knows which anchors are current. */
+    public void checkAnchors(ThreadSegment segment) {
+        if (segment.locks().anchors().length == 0) {
+            return;
+        }
+        for (long anchor : segment.locks().anchorMembers()) {
+            if (local.isGone(anchor)) {
+                kill(segment, local.view().describeGone(anchor));
+            }
+        }
+    }
+
+    /** Whether some member lists a stuck thread that holds the object's monitor. */
+    public boolean isStuckIn(Ref ref) {
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(local.monitorNames.of(ref));
+    }
+
+    /**
+     * Whether some member lists a stuck thread that holds a private lock in the object. A new copy would have it free.
+     */
+    public boolean isLockedByStuck(Ref ref) {
+        return !stuckMonitors.isEmpty() && stuckMonitors.contains(local.monitorNames.ofPrivateLocks(ref));
+    }
+
+    /** The member's locks may have moved already, so its threads get no grace inside them. */
+    public void expelled(String reason) {
+        for (ThreadSegment segment : List.copyOf(segments.values())) {
+            DeadThread thread = ensureDead(segment, reason);
+            if (thread != null) {
+                thread.death.skipHandlers();
+                dead.reviewSoon(thread);
+            }
+        }
+    }
+
+    /** Brings the report to the barrier up to date. */
+    public void report() {
+        report.send(evictionScan.searchedEpoch());
+    }
+
+    @Override
+    public long self() {
+        return local.self;
+    }
+
+    @Override
+    public void send(long to, Message message) {
+        local.send(to, message);
+    }
+
+    @Override
+    public boolean isGone(long member) {
+        return local.isGone(member);
+    }
+
+    @Override
+    public long fenceEpoch() {
+        return local.view().fenceEpoch();
+    }
+
+    @Override
+    public boolean hasBarrierStopped(ThreadId thread, long epoch) {
+        return local.view().stableEpoch() >= epoch && !stuckThreads.contains(thread);
+    }
+}

@@ -1,0 +1,158 @@
+package dev.weft.thread.fencing;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.save.Restorer;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Clears up after dead threads: undoes what they had not saved, and then frees their monitors. {@link Fencing} says
+ * when.
+ *
+ * <p>Restoring runs application code, such as hashCode, so it takes a thread of the runtime's own, an undoer. The
+ * undoer takes over the dead thread's hold, so nobody gets the monitor before the state is back.
+ */
+public final class Rollbacks {
+    /** Fields that a dead thread may have changed without the monitor. */
+    private record DirtyFields(ResidentObject resident, long fields) {}
+
+    private final LocalMember local;
+    private final ResidentObjects residents;
+    private final Monitors monitors;
+    final Restorer restorer;
+    private final Origin origin;
+
+    private final Map<ThreadSegment, List<DirtyFields>> dirty = new HashMap<>();
+    private final Map<ResidentObject, List<DirtyFields>> toUndo = new LinkedHashMap<>();
+
+    public Rollbacks(
+            LocalMember local, ResidentObjects residents, Monitors monitors, Restorer restorer, Origin origin) {
+        this.local = local;
+        this.residents = residents;
+        this.monitors = monitors;
+        this.restorer = restorer;
+        this.origin = origin;
+    }
+
+    /** A dead segment leaves fields that it may have changed without the monitor. */
+    public void leftDirty(ThreadSegment segment, ResidentObject resident, long fields) {
+
+        residents.use(resident);
+        dirty.computeIfAbsent(segment, _ -> new ArrayList<>()).add(new DirtyFields(resident, fields));
+    }
+
+    /** The dead segment has left all shared calls and monitors here. */
+    void stopped(ThreadSegment segment) {
+        ResidentObject resident = monitors.takeRegained(segment);
+        if (resident != null) {
+            freeMonitor(segment, resident);
+        }
+    }
+
+    /** Whether {@link #fenced} has anything to do for the stopped segment. */
+    boolean awaitsFence(ThreadSegment segment) {
+        return segment.monitors.held() != null
+                || dirty.containsKey(segment)
+                || segment.locks().hasPinned();
+    }
+
+    /** No part of the dead segment can run anywhere. May be called again. */
+    void fenced(ThreadSegment segment) {
+        residents.unpinAll(segment);
+        while (segment.monitors.held() != null) {
+            freeMonitor(segment, segment.monitors.held());
+        }
+        List<DirtyFields> left = dirty.remove(segment);
+        if (left != null) {
+            for (DirtyFields entry : left) {
+                toUndo.computeIfAbsent(entry.resident(), _ -> new ArrayList<>()).add(entry);
+            }
+        }
+    }
+
+    /** Follows {@link #fenced}, once for all the threads fenced together, so that a hot object is restored once. */
+    void undoDirtyFields() {
+        toUndo.forEach(this::undoDirty);
+        toUndo.clear();
+    }
+
+    private void undoDirty(ResidentObject resident, List<DirtyFields> inObject) {
+        long fields = inObject.stream().mapToLong(DirtyFields::fields).reduce(0, (a, b) -> a | b);
+        Runnable forget = () -> {
+            for (int i = 0; i < inObject.size(); i++) {
+                residents.leave(resident);
+            }
+        };
+        if (needsUndoing(resident, fields)) {
+            // No monitor kept living threads out of these fields, and putting it back would undo their writes too.
+            undo(resident, () -> fields & ~marksOfLiving(resident), () -> {}, _ -> forget.run());
+        } else {
+            forget.run();
+        }
+    }
+
+    private long marksOfLiving(ResidentObject resident) {
+        try (var _ = local.loop.lock()) {
+            return resident.frames.marksOfLiving();
+        }
+    }
+
+    private void freeMonitor(ThreadSegment segment, ResidentObject resident) {
+        restorer.voiding(resident);
+        if (needsUndoing(resident, resident.tasks() == null ? resident.heldTouched() : Frame.ALL_FIELDS)) {
+            ThreadSegment undoer = undo(resident, () -> resident.heldTouched(), () -> {}, holder -> {
+                if (holder.death() == null) { // otherwise it is fenced in its turn
+                    passOn(holder, resident);
+                }
+            });
+            monitors.transfer(segment, undoer, resident);
+        } else {
+            passOn(segment, resident);
+        }
+    }
+
+    private void passOn(ThreadSegment holder, ResidentObject resident) {
+        if (resident.wasHolderNotified()) {
+            monitors.signal(resident, false);
+        }
+        monitors.free(holder, resident);
+    }
+
+    private boolean needsUndoing(ResidentObject resident, long fields) {
+        return fields != 0 && !resident.isDiscarded() && local.expelled() == null;
+    }
+
+    /**
+     * Starts an undoer that puts the fields back. Both actions run under the lock, the first with no save under way.
+     * The last runs even if the undoer fails, since it gives up the use of the object that would keep newcomers out for
+     * ever.
+     */
+    ThreadSegment undo(ResidentObject resident, LongSupplier fields, Runnable first, Consumer<ThreadSegment> last) {
+        return origin.startInternal(undoer -> {
+            try {
+                restorer.rollBack(undoer, resident, fields, first);
+                undoer.await(() -> {
+                    last.accept(undoer);
+                    return true;
+                });
+            } catch (ThreadFailedError e) {
+                try (var _ = local.loop.lock()) {
+                    residents.discard(resident, "the saved state of " + resident.ref + " could not be put back");
+                    last.accept(undoer);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,73 @@
+package dev.weft.thread.head;
+
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Message.Interrupt;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member knows of one thread's interrupts. An interrupt may come in many copies, and this is what makes it
+ * count once. Guarded by the loop lock.
+ */
+public final class InterruptLog {
+    /** Shared by the threads that have had none, which is nearly all. Nothing may be added to it. */
+    public static final InterruptLog NONE = new InterruptLog();
+
+    /** Pairs of a sender and the number of its newest interrupt that has been raised. It travels with the head. */
+    private long[] raised = Baggage.NONE;
+
+    /** Copies that came by while the head was elsewhere, to be looked at when it is back. */
+    private @Nullable List<Interrupt> kept;
+
+    public long[] raised() {
+        return raised;
+    }
+
+    public boolean anyRaised() {
+        return raised.length > 0;
+    }
+
+    public void arrive(long[] brought) {
+        raised = brought;
+    }
+
+    /** Returns false if this interrupt, or a later one of its sender, has been raised before. */
+    public boolean markRaised(Interrupt interrupt) {
+        int at = 0;
+        while (at < raised.length && raised[at] != interrupt.sender()) {
+            at += 2;
+        }
+        if (at < raised.length && raised[at + 1] >= interrupt.number()) {
+            return false;
+        }
+        raised = Arrays.copyOf(raised, Math.max(raised.length, at + 2));
+        raised[at] = interrupt.sender();
+        raised[at + 1] = interrupt.number();
+        return true;
+    }
+
+    /** Returns false if it has a copy already. */
+    public boolean keep(Interrupt interrupt) {
+        if (kept == null) {
+            kept = new ArrayList<>(1);
+        }
+        for (Interrupt copy : kept) {
+            if (copy.isCopyOf(interrupt)) {
+                return false;
+            }
+        }
+        return kept.add(interrupt);
+    }
+
+    public boolean hasKept() {
+        return kept != null;
+    }
+
+    public List<Interrupt> takeKept() {
+        List<Interrupt> taken = kept == null ? List.of() : kept;
+        kept = null;
+        return taken;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.weft.thread.head;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that one thread has open on one member, outgoing and incoming. Guarded by the loop lock. */
+public final class OpenCalls {
+    /** The innermost operation that began here and has not ended. Its own thread writes it without the lock. */
+    @Nullable
+    PendingCall pending;
+
+    /** The object of the latest operation that began or arrived here. */
+    @Nullable
+    Ref latestTarget;
+
+    /** The innermost call that has left for another member. */
+    @Nullable
+    Outcall outcall;
+
+    /** A call that has arrived, and that the Java thread has not yet taken up. */
+    Message.@Nullable Call incoming;
+
+    /** The member that made the latest incoming call. */
+    long caller;
+
+    long calledNanos;
+
+    /** How long the thread waited for this member to join. Its next call counts that as its own time. */
+    int waitedMillis;
+
+    /** The application's thread-local context that the head has brought, or is about to take away. */
+    byte[] context = Reply.EMPTY;
+
+    public void waitedToJoin(int millis) {
+        waitedMillis = millis;
+    }
+
+    public void begin(PendingCall call) {
+        pending = call;
+        waitedMillis = 0;
+    }
+
+    public void end(PendingCall call) {
+        pending = call.outer;
+    }
+
+    public Outcall push(long target, int callChain, int chainSizeBefore, boolean enters) {
+        Outcall call = new Outcall(target, outcall, callChain, chainSizeBefore, enters);
+        outcall = call;
+        return call;
+    }
+
+    /** The call has returned or failed. A callback of it that was not taken up is dropped. */
+    public void pop(Outcall call) {
+        outcall = call.outer;
+        incoming = null;
+    }
+
+    public void receive(long from, Message.Call call, long nowNanos) {
+        incoming = call;
+        caller = from;
+        calledNanos = nowNanos;
+    }
+
+    public void clearIncoming() {
+        incoming = null;
+    }
+
+    public void setContext(byte[] captured) {
+        context = captured;
+    }
+
+    // What other packages may read. The fields' comments say what each means.
+
+    public @Nullable PendingCall pending() {
+        return pending;
+    }
+
+    public @Nullable Ref latestTarget() {
+        return latestTarget;
+    }
+
+    public @Nullable Outcall outcall() {
+        return outcall;
+    }
+
+    public Message.@Nullable Call incoming() {
+        return incoming;
+    }
+
+    public long caller() {
+        return caller;
+    }
+
+    public long calledNanos() {
+        return calledNanos;
+    }
+
+    public int waitedMillis() {
+        return waitedMillis;
+    }
+
+    public byte[] context() {
+        return context;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.weft.thread.head;
+
+import dev.weft.model.Ref;
+import org.jspecify.annotations.Nullable;
+
+/** An operation that a thread has begun, as far as its time limit is concerned. */
+public abstract class PendingCall {
+    public final Ref ref;
+
+    /** When it began, here or on another member. */
+    public final long sinceNanos;
+
+    /** The operation on this member that this one is part of. */
+    public final @Nullable PendingCall outer;
+
+    public PendingCall(OpenCalls calls, Ref ref, long sinceNanos) {
+        this.ref = ref;
+        this.sinceNanos = sinceNanos;
+        this.outer = calls.pending;
+        calls.latestTarget = ref;
+    }
+
+    /** The member that it goes to, or 0 until that has been found. */
+    public abstract long owner();
+}

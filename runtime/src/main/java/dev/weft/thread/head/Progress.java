@@ -1,0 +1,151 @@
+package dev.weft.thread.head;
+
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.message.OutageLength;
+
+/**
+ * Tells whether a thread is making progress, from how its head spends its time. Time in the application counts in full,
+ * and that includes sleeping and waiting for a monitor. Hops and short waits in the runtime count a little, so that a
+ * long loop of calls makes progress too. A long wait in the runtime, or a pause of the process, wipes out what has been
+ * counted.
+ *
+ * <p>Each segment has one. The count travels with the head, and {@code Heartbeats} tells the origin when it is enough.
+ */
+public final class Progress {
+    /** More than a call of twenty hops collects, if all that takes time in it is faults. */
+    private static final long ENOUGH_NANOS = 1_500 * Limits.MILLI;
+
+    /** So a chain of hops that take up to 100 ms each is reported within {@link Limits#FAULT_TIMEOUT_NANOS}. */
+    private static final long HOP_NANOS = 40 * Limits.MILLI;
+
+    private static final long MOST_FOR_A_WAIT_NANOS = 200 * Limits.MILLI;
+    private static final long LONG_WAIT_NANOS = 500 * Limits.MILLI;
+
+    /** A head that has just arrived looks busy, though it has not had its turn. */
+    private static final long LEAST_WORK_NANOS = 250 * Limits.MILLI;
+
+    /** A segment that keeps waiting for service says so at each tick. */
+    private static final long STALLED_NANOS = 3 * Limits.TICK_NANOS;
+
+    /** What the head does in its present stretch. Any may follow any, but only the first becomes the second. */
+    public enum Activity {
+        APPLICATION,
+        /** The same, and the origin has been told. */
+        REPORTED,
+        RUNTIME
+    }
+
+    private Activity activity = Activity.APPLICATION;
+    private long sinceNanos;
+    private long countedNanos;
+    private long stalledUntilNanos;
+
+    /** The longest outage that the origin has been told of since it was last told of progress. */
+    private OutageLength toldOfOutage = OutageLength.NONE;
+
+    /** A shard that was out of service when the head waited for it in the present stretch, or -1. */
+    int unservedShard = -1;
+
+    /** Its segment's place among the {@code VisitingHeads}, or -1. */
+    int slot = -1;
+
+    public Progress(long now) {
+        sinceNanos = now;
+        stalledUntilNanos = now;
+    }
+
+    public void arrive(int countedMillis, Activity next, long now) {
+        countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
+        activity = next;
+        sinceNanos = now;
+        toldOfOutage = OutageLength.NONE;
+        unservedShard = -1;
+    }
+
+    /**
+     * Ends the present stretch, and returns whether enough has been counted to tell the origin.
+     *
+     * @param thawedNanos when the process last ran again after a pause
+     */
+    public boolean change(Activity next, long now, long thawedNanos) {
+        long elapsed = now - sinceNanos;
+        if (thawedNanos - sinceNanos > 0 || (activity == Activity.RUNTIME && elapsed > LONG_WAIT_NANOS)) {
+            countedNanos = 0;
+        } else {
+            countedNanos += activity == Activity.RUNTIME ? Math.min(elapsed, MOST_FOR_A_WAIT_NANOS) : elapsed;
+        }
+        activity = next;
+        sinceNanos = now;
+        unservedShard = -1;
+        return countedNanos >= ENOUGH_NANOS;
+    }
+
+    public int countedMillis() {
+        return (int) (countedNanos / Limits.MILLI);
+    }
+
+    /** The origin has been told, or the thread begins a call there. */
+    public void restart() {
+        countedNanos = 0;
+        toldOfOutage = OutageLength.NONE;
+    }
+
+    /** As {@link #restart}, in the middle of a stretch. */
+    public void reportedAt(long now) {
+        restart();
+        if (activity != Activity.RUNTIME) {
+            activity = Activity.REPORTED;
+            sinceNanos = now;
+        }
+    }
+
+    public boolean isInApplication() {
+        return activity != Activity.RUNTIME;
+    }
+
+    /** Whether it is in the application, and the origin has not been told since it got there. */
+    public boolean isUnreported() {
+        return activity == Activity.APPLICATION;
+    }
+
+    /** Whether the present stretch has gone on for long enough to be more than a moment between two others. */
+    public boolean hasLasted(long now, long thawedNanos) {
+        long running = Math.min(now - sinceNanos, now - thawedNanos);
+        return activity == Activity.REPORTED || running >= (isInApplication() ? LEAST_WORK_NANOS : LONG_WAIT_NANOS);
+    }
+
+    /** The head waits for an owner, a lease or room to write. */
+    public void stall(long now) {
+        stalledUntilNanos = now + STALLED_NANOS;
+    }
+
+    public boolean isStalled(long now) {
+        return stalledUntilNanos - now > 0;
+    }
+
+    /** The head waits for a shard that is out of service. */
+    public void waitedFor(int shard) {
+        unservedShard = shard;
+    }
+
+    /** Whether the origin has yet to hear of so long an outage. If so, the caller must tell it. */
+    public boolean isNews(OutageLength outage) {
+        if (outage.compareTo(toldOfOutage) <= 0) {
+            return false;
+        }
+        toldOfOutage = outage;
+        return true;
+    }
+
+    public void setSlot(int place) {
+        slot = place;
+    }
+
+    public int unservedShard() {
+        return unservedShard;
+    }
+
+    public int slot() {
+        return slot;
+    }
+}

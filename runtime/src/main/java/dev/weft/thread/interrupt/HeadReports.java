@@ -1,0 +1,162 @@
+package dev.weft.thread.interrupt;
+
+import dev.weft.link.Links;
+import dev.weft.loop.Loop;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.message.Message.Report;
+import dev.weft.thread.message.Message.Retract;
+import dev.weft.thread.message.Messenger;
+import dev.weft.thread.state.ThreadSegment;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a thread's {@linkplain Trackers tracker} where its head has come to rest, so that an interrupt need not follow
+ * the calls.
+ *
+ * <p>Reports only make interrupts cheaper, and no promise rests on them. So a head that moves or waits in the runtime
+ * makes none, and nor does any head while its member is overloaded. A thread that parks once costs one packet.
+ *
+ * <p>A tracker keeps a report until its maker retracts it, or is gone. Nothing waits for a retraction, so it rides with
+ * the next report to the same tracker.
+ */
+public final class HeadReports {
+    /** A head that has been on one member for this long is at rest, if it is in the application's code. */
+    static final long REST_NANOS = 60 * Limits.MILLI;
+
+    /** One that cannot be reported yet is looked at again after twice as long each time, up to this. */
+    private static final long LONGEST_RECHECK_NANOS = 2_000 * Limits.MILLI;
+
+    /** A retraction that has had no ride for this long, or twice that, goes alone. */
+    private static final long RETRACT_NANOS = 60_000 * Limits.MILLI;
+
+    private final long self;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Trackers trackers;
+
+    /** The segments whose heads have come unreported in this batch. Most leave before it ends, and need no timer. */
+    private final List<ThreadSegment> arrivals = new ArrayList<>();
+
+    private final Runnable setTimers = this::setTimers;
+
+    /**
+     * For each tracker, as {@link Retract} has them. At each period's end the older go, and the newer become the older.
+     */
+    private Long2ObjectMap<LongArrayList> newerRetractions = new Long2ObjectLinkedOpenHashMap<>();
+
+    private Long2ObjectMap<LongArrayList> olderRetractions = new Long2ObjectLinkedOpenHashMap<>();
+    private boolean periodRuns;
+
+    HeadReports(long self, Loop loop, Messenger messenger, Trackers trackers) {
+        this.self = self;
+        this.loop = loop;
+        this.messenger = messenger;
+        this.trackers = trackers;
+    }
+
+    /** The head has come to this member, having made that many reports so far. */
+    public void arrived(ThreadSegment segment, int count) {
+        segment.trail.arrived(count);
+        if (isUnreported(segment)) {
+            if (arrivals.isEmpty()) {
+                loop.atBatchEnd(setTimers);
+            }
+            arrivals.add(segment);
+        }
+    }
+
+    /** An interrupt that the tracker cannot place goes to the origin anyway. */
+    private boolean isUnreported(ThreadSegment segment) {
+        return segment.hasHead()
+                && segment.death() == null
+                && segment.id.origin() != self
+                && !segment.trail.isNewestHere();
+    }
+
+    private void setTimers() {
+        for (ThreadSegment segment : arrivals) {
+            if (isUnreported(segment)) {
+                checkAfter(segment, REST_NANOS);
+            }
+        }
+        arrivals.clear();
+    }
+
+    private void checkAfter(ThreadSegment segment, long nanos) {
+        segment.trail.setTimer(loop.schedule(nanos, () -> {
+            if (segment.progress.isInApplication() && !loop.isOverloaded()) {
+                report(segment);
+            } else {
+                checkAfter(segment, Math.min(2 * nanos, LONGEST_RECHECK_NANOS));
+            }
+        }));
+    }
+
+    /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
+    public void left(ThreadSegment segment) {
+        segment.trail.setTimer(null);
+        if (segment.calls.outcall() == null || segment.death() != null) {
+            retract(segment);
+        }
+    }
+
+    private void report(ThreadSegment segment) {
+        retract(segment);
+        long tracker = trackers.of(segment.id);
+        sendRetractions(tracker, olderRetractions.remove(tracker));
+        sendRetractions(tracker, newerRetractions.remove(tracker));
+        messenger.send(tracker, Links.Lane.URGENT, new Report(segment.id, segment.trail.reportTo(tracker)));
+    }
+
+    private void sendRetractions(long tracker, @Nullable LongArrayList triples) {
+        if (triples != null) {
+            messenger.send(tracker, Links.Lane.URGENT, new Retract(triples.toLongArray()));
+        }
+    }
+
+    private void retract(ThreadSegment segment) {
+        long tracker = segment.trail.tracker();
+        if (tracker == 0) {
+            return;
+        }
+        LongArrayList triples = newerRetractions.computeIfAbsent(tracker, (long _) -> new LongArrayList());
+        triples.add(segment.id.origin());
+        triples.add(segment.id.number());
+        triples.add(segment.trail.retract());
+        if (!periodRuns) {
+            periodRuns = true;
+            loop.schedule(RETRACT_NANOS, this::endPeriod);
+        }
+    }
+
+    private void endPeriod() {
+        olderRetractions.forEach(this::sendRetractions);
+        olderRetractions = newerRetractions;
+        newerRetractions = new Long2ObjectLinkedOpenHashMap<>();
+        periodRuns = !olderRetractions.isEmpty();
+        if (periodRuns) {
+            loop.schedule(RETRACT_NANOS, this::endPeriod);
+        }
+    }
+
+    /**
+     * Nodes have come or gone, so some threads have another tracker. A head that is elsewhere reports after its return.
+     */
+    void nodesChanged(Collection<ThreadSegment> segments) {
+        for (ThreadSegment segment : segments) {
+            long tracker = segment.trail.tracker();
+            if (tracker != 0 && tracker != trackers.of(segment.id)) {
+                retract(segment);
+                if (isUnreported(segment)) {
+                    checkAfter(segment, REST_NANOS);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package dev.weft.thread.interrupt;
+
+import dev.weft.link.Links.Lane;
+import dev.weft.loop.Loop;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.jvm.Permits;
+import dev.weft.thread.jvm.ThreadStatus;
+import dev.weft.thread.message.Message.HeadStatus;
+import dev.weft.thread.message.Message.ToHead;
+import dev.weft.thread.message.Messenger;
+import dev.weft.thread.state.Monitor;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes a question or an unpark from a Java thread's member to its head, for {@code JavaThreads}. A request follows the
+ * calls, behind any interrupt that this member has sent that way, and each member keeps it for the head's return. So it
+ * may be served twice, which is harmless: the first answer counts, and a park may always return early.
+ */
+public final class HeadRequests {
+    /** A thread whose head does not answer in this time is taken to be running. */
+    public static final long ANSWER_NANOS = 1_000 * Limits.MILLI;
+
+    /** What a member keeps for a head that is away. */
+    private static final class Kept {
+        /** Oldest first. */
+        final List<ToHead> questions = new ArrayList<>();
+
+        boolean unpark;
+    }
+
+    /** A thread that is polled for hours must not fill the members that it has called from. */
+    private static final int MOST_KEPT_QUESTIONS = 16;
+
+    private record Question(CompletableFuture<ThreadStatus> answer, Loop.Timer limit) {}
+
+    private final long self;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final ThreadSegments segments;
+    private final Map<Long, Question> open = new HashMap<>();
+    private final Map<ThreadSegment, Kept> kept = new HashMap<>();
+    private long lastNumber;
+
+    HeadRequests(long self, Loop loop, Messenger messenger, ThreadSegments segments) {
+        this.self = self;
+        this.loop = loop;
+        this.messenger = messenger;
+        this.segments = segments;
+    }
+
+    public CompletableFuture<ThreadStatus> ask(ThreadSegment segment) {
+        if (segment.hasHead()) {
+            return CompletableFuture.completedFuture(statusOf(segment));
+        }
+        // The Java thread may not have woken yet to send its interrupt on.
+        boolean interrupted = segment.isInterrupted();
+        long number = ++lastNumber;
+        HeadStatus unknown = new HeadStatus(
+                number, Thread.State.RUNNABLE, segment.interrupts().hasKept());
+        Question question =
+                new Question(new CompletableFuture<>(), loop.schedule(ANSWER_NANOS, () -> answered(unknown)));
+        open.put(number, question);
+        receive(new ToHead(segment.id, self, number));
+        return question.answer.thenApply(status -> interrupted ? new ThreadStatus(status.state(), true) : status);
+    }
+
+    public void answered(HeadStatus status) {
+        Question question = open.remove(status.question());
+        if (question != null) {
+            question.limit.cancel();
+            question.answer.complete(new ThreadStatus(status.state(), status.interrupted()));
+        }
+    }
+
+    public void receive(ToHead request) {
+        ThreadSegment segment = segments.get(request.thread());
+        if (segment == null || segment.death() != null) {
+            return;
+        }
+        if (segment.hasHead()) {
+            serve(segment, request);
+        } else if (segment.calls.outcall() != null) {
+            Kept waiting = kept.computeIfAbsent(segment, _ -> new Kept());
+            if (request.isUnpark()) {
+                waiting.unpark = true;
+            } else if (waiting.questions.add(request) && waiting.questions.size() > MOST_KEPT_QUESTIONS) {
+                waiting.questions.removeFirst();
+            }
+            messenger.send(segment.calls.outcall().target, Lane.THREADS, request);
+        }
+    }
+
+    /** The head has come to this member, or the thread has died. */
+    void arrived(ThreadSegment segment) {
+        Kept waiting = kept.isEmpty() ? null : kept.remove(segment);
+        if (waiting != null && segment.thread() != null) {
+            waiting.questions.forEach(question -> serve(segment, question));
+            if (waiting.unpark) {
+                Permits.give(segment.thread());
+            }
+        }
+    }
+
+    private void serve(ThreadSegment segment, ToHead request) {
+        if (request.isUnpark()) {
+            Permits.give(Objects.requireNonNull(segment.thread()));
+        } else {
+            ThreadStatus status = statusOf(segment);
+            HeadStatus answer = new HeadStatus(request.question(), status.state(), status.interrupted());
+            messenger.send(request.asker(), Lane.THREADS, answer);
+        }
+    }
+
+    private static ThreadStatus statusOf(ThreadSegment segment) {
+        return new ThreadStatus(stateOf(segment), segment.isInterrupted());
+    }
+
+    /**
+     * In one process there would be no waiting for the runtime, and a thread that waits on a socket counts as running.
+     */
+    private static Thread.State stateOf(ThreadSegment segment) {
+        if (segment.monitors.place() != Monitor.Place.NONE) {
+            return switch (segment.monitors.place()) {
+                case WAITING -> Thread.State.WAITING;
+                case TIMED_WAITING -> Thread.State.TIMED_WAITING;
+                default -> Thread.State.BLOCKED;
+            };
+        }
+        Thread thread = Objects.requireNonNull(segment.thread());
+        if (segment.isBlocked()
+                || segment.waitsOnSocket()
+                || !thread.isAlive()
+                || segment.local.loop.isAwaitedBy(thread)) {
+            return Thread.State.RUNNABLE;
+        }
+        return thread.getState();
+    }
+}

@@ -1,0 +1,219 @@
+package dev.weft.thread.interrupt;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.link.Links.Lane;
+import dev.weft.loop.Loop;
+import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.interrupt.SearchPolicy.Clue;
+import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Message.Interrupt.Leg;
+import dev.weft.thread.message.Message.Redirect;
+import dev.weft.thread.message.Messenger;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows up this member's interrupts until each is acknowledged, with more copies by other routes (P3).
+ *
+ * <p>The last route needs no member but the head's own: a copy goes to every node. That is dear, so it is taken in
+ * <em>rounds</em> that all overdue interrupts share, as far as the {@link SearchPolicy} allows.
+ */
+final class InterruptSender {
+    /** A head that has just come to rest reports within this. */
+    private static final long BROADCAST_AFTER_NANOS = HeadReports.REST_NANOS;
+
+    private static final long LAST_RESORT_NANOS = 1_000 * Limits.MILLI;
+    private static final long ROUND_NANOS = 10 * Limits.MILLI;
+    private static final int INTERRUPTS_PER_ROUND = 256;
+
+    /** A round pauses after this many nodes, so that other interrupts do not wait behind all its writes. */
+    private static final int NODES_AT_ONCE = 64;
+
+    /** An unacknowledged interrupt passes through these in order. */
+    private enum Stage {
+        /** One copy has gone out. If the tracker cannot place the head, it waits for a round that is cheap. */
+        SENT,
+        /** The tracker and the origin have been asked to pass a copy on, and the tracker to say where the head is. */
+        SEARCHING,
+        /** It waits for a round, or has had one. */
+        BROADCAST,
+        /** The origin has been sent a copy to keep, and owes an answer. */
+        LEFT_TO_ORIGIN
+    }
+
+    private static final class Sent {
+        final Interrupt interrupt;
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        final long atNanos;
+        Stage stage = Stage.SENT;
+        Loop.@Nullable Timer nextStage;
+        Clue clue = Clue.TRACKER_SILENT;
+
+        Sent(Interrupt interrupt, long atNanos) {
+            this.interrupt = interrupt;
+            this.atNanos = atNanos;
+        }
+    }
+
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Trackers trackers;
+    private final SearchPolicy policy;
+    private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
+
+    private final SequencedSet<Sent> awaitingRound = new LinkedHashSet<>();
+    private boolean roundIsDue;
+
+    InterruptSender(Loop loop, Messenger messenger, Trackers trackers) {
+        this.loop = loop;
+        this.messenger = messenger;
+        this.trackers = trackers;
+        this.policy = new SearchPolicy(loop.nanoTime());
+    }
+
+    /** The future completes once the interrupt is acknowledged. */
+    CompletableFuture<Void> send(long first, Interrupt interrupt) {
+        Sent sent = new Sent(interrupt, loop.nanoTime());
+        unacknowledged.put(interrupt.number(), sent);
+        messenger.send(first, Lane.URGENT, interrupt);
+        sent.nextStage = loop.schedule(policy.waitNanos(), () -> search(sent));
+        return sent.done;
+    }
+
+    private void search(Sent sent) {
+        awaitingRound.remove(sent);
+        sent.stage = Stage.SEARCHING;
+        sent.clue = Clue.TRACKER_SILENT;
+        sent.nextStage = loop.schedule(BROADCAST_AFTER_NANOS, () -> awaitRound(sent));
+        ThreadId thread = sent.interrupt.thread();
+        messenger.send(trackers.of(thread), Lane.URGENT, sent.interrupt.on(Leg.SEARCH));
+        messenger.send(thread.origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_ORIGIN));
+    }
+
+    /** The sender may be the only one that can reach the head. */
+    void redirected(Redirect redirect) {
+        Sent sent = unacknowledged.get(redirect.number());
+        if (sent != null && sent.stage == Stage.SENT) {
+            sent.clue = Clue.NOT_YET_LATE;
+            joinRound(sent);
+        } else if (sent != null) {
+            sent.clue = redirect.member() == 0 ? Clue.PLACE_UNKNOWN : Clue.PLACE_SILENT;
+            if (redirect.member() != 0) {
+                messenger.send(redirect.member(), Lane.URGENT, sent.interrupt.on(Leg.TO_NAMED));
+            }
+        }
+    }
+
+    private void awaitRound(Sent sent) {
+        sent.stage = Stage.BROADCAST;
+        sent.nextStage = loop.schedule(LAST_RESORT_NANOS, () -> leaveToOrigin(sent));
+        joinRound(sent);
+    }
+
+    private void joinRound(Sent sent) {
+        awaitingRound.add(sent);
+        if (!roundIsDue) {
+            roundIsDue = true;
+            loop.schedule(Limits.MILLI, this::round); // interrupts that were sent together fall due together
+        }
+    }
+
+    private void round() {
+        roundIsDue = !awaitingRound.isEmpty();
+        if (roundIsDue) {
+            for (Clue clue : Clue.values()) {
+                broadcast(clue);
+            }
+            loop.schedule(ROUND_NANOS, this::round);
+        }
+    }
+
+    /** The newest go first, since they can still be in time. */
+    private void broadcast(Clue clue) {
+        LongList nodes = trackers.nodes();
+        List<Sent> chosen = new ArrayList<>();
+        for (Sent sent : awaitingRound.reversed()) {
+            if (sent.clue == clue && chosen.size() < INTERRUPTS_PER_ROUND) {
+                chosen.add(sent);
+            }
+        }
+        if (!chosen.isEmpty() && policy.allowsRound(nodes.size(), chosen.size(), clue, loop.nanoTime())) {
+            for (Sent sent : chosen) {
+                awaitingRound.remove(sent);
+                // The origin may be a client, and the head may have gone back there.
+                messenger.send(sent.interrupt.thread().origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_ALL));
+            }
+            sendToEach(nodes, chosen);
+        }
+    }
+
+    private void sendToEach(LongList nodes, List<Sent> interrupts) {
+        int count = Math.min(nodes.size(), NODES_AT_ONCE);
+        for (Sent sent : interrupts) {
+            if (!sent.done.isDone()) {
+                Interrupt copy = sent.interrupt.on(Leg.TO_ALL);
+                nodes.subList(0, count).forEach((long node) -> messenger.send(node, Lane.URGENT, copy));
+            }
+        }
+        if (count < nodes.size()) {
+            loop.schedule(Limits.MILLI, () -> sendToEach(nodes.subList(count, nodes.size()), interrupts));
+        }
+    }
+
+    private void leaveToOrigin(Sent sent) {
+        awaitingRound.remove(sent);
+        sent.stage = Stage.LEFT_TO_ORIGIN;
+        sent.nextStage = null;
+        long origin = sent.interrupt.thread().origin();
+        messenger.expect(origin, 1);
+        messenger.send(origin, Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
+    }
+
+    void acknowledged(long number) {
+        Sent sent = unacknowledged.remove(number);
+        if (sent != null) {
+            if (sent.nextStage != null) {
+                sent.nextStage.cancel();
+            }
+            awaitingRound.remove(sent);
+            if (sent.stage == Stage.SENT) {
+                policy.answeredIn(loop.nanoTime() - sent.atNanos);
+            } else if (sent.stage == Stage.LEFT_TO_ORIGIN) {
+                messenger.expect(sent.interrupt.thread().origin(), -1);
+            }
+            sent.done.complete(null);
+        }
+    }
+
+    /**
+     * A thread does not outlive its origin, but it can still succeed there after the eviction, until that is fenced.
+     */
+    void viewChanged(View view) {
+        for (Sent sent : List.copyOf(unacknowledged.values())) {
+            if (view.isFenced(sent.interrupt.thread().origin())) {
+                acknowledged(sent.interrupt.number());
+            }
+        }
+    }
+
+    /** An interrupter that is cut off cannot know what became of its interrupt, and is told so. */
+    void expelled(String reason) {
+        for (Sent sent : unacknowledged.values()) {
+            if (sent.interrupt.thread().origin() == sent.interrupt.sender()) {
+                sent.done.complete(null);
+            } else {
+                sent.done.completeExceptionally(new ThreadFailedError(reason));
+            }
+        }
+        unacknowledged.clear();
+    }
+}

@@ -1,0 +1,306 @@
+package dev.weft.thread.interrupt;
+
+import dev.weft.link.Links.Lane;
+import dev.weft.loop.Loop;
+import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.deadline.Deadlines;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Message.Interrupt.Leg;
+import dev.weft.thread.message.Message.Raised;
+import dev.weft.thread.message.Message.Redirect;
+import dev.weft.thread.message.Message.Report;
+import dev.weft.thread.message.Message.Retract;
+import dev.weft.thread.message.Messenger;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gets each interrupt to its thread's head, to be raised there once.
+ *
+ * <ul>
+ *   <li>Only the member that has the head raises, and the head carries each sender's newest number raised. So any
+ *       number of copies may be sent. One that is overtaken by a later interrupt of the same sender merges with it,
+ *       which is right because neither call has returned.
+ *   <li>The first copy goes to the thread's tracker, and from there to the member of the newest {@linkplain
+ *       HeadReports report}. Without a report it goes to the origin, and on to the member of the newest heartbeat. If
+ *       neither knows where the head is, it follows the calls from the origin.
+ *   <li>A member that the head will come back to keeps its copy, looks at it on that return before the next
+ *       instruction, and sends another after the head. A copy that has reached the origin is therefore never lost.
+ *   <li>Any of those members may be paused or cut off, so the {@link InterruptSender} tries other routes. A tracker
+ *       that it asks tells it where the head is, now and after each new report. A node that gets a broadcast keeps it
+ *       for a moment, in case the head is on its way there.
+ * </ul>
+ */
+public final class Interrupts {
+    /** A head that is about to report, or on its way to this member, is expected within this. */
+    private static final long KEEP_NANOS = 200 * Limits.MILLI;
+
+    /** The member that made a thread's report of that number. */
+    private record Place(long member, int number) {}
+
+    private record Searches(long atNanos, List<Interrupt> interrupts) {}
+
+    public final HeadReports reports;
+    public final HeadRequests requests;
+
+    private final long self;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final ThreadSegments segments;
+    private final Deadlines deadlines;
+    private final Runnable onRaise;
+    private final Trackers trackers;
+    private final InterruptSender sender;
+
+    /** As a tracker: each thread's newest report. */
+    private final Map<ThreadId, Place> places = new HashMap<>();
+
+    /** Recent searches and broadcasts, which a report or the head itself may yet meet. Oldest first. */
+    private final LinkedHashMap<ThreadId, Searches> searches = new LinkedHashMap<>();
+
+    private View view;
+    private long lastNumber;
+
+    public Interrupts(LocalMember local, ThreadSegments segments, Deadlines deadlines, Runnable onRaise) {
+        this.self = local.self;
+        this.view = local.view();
+        this.loop = local.loop;
+        this.messenger = local;
+        this.deadlines = deadlines;
+        this.segments = segments;
+        this.onRaise = onRaise;
+        this.trackers = new Trackers(view);
+        this.sender = new InterruptSender(loop, messenger, trackers);
+        this.reports = new HeadReports(self, loop, messenger, trackers);
+        this.requests = new HeadRequests(self, loop, messenger, segments);
+    }
+
+    // The sender
+
+    /**
+     * The future completes once the interrupt is raised, or the thread has ended or failed.
+     *
+     * @param deps the sender's unsaved records, which the thread inherits
+     */
+    public CompletableFuture<Void> send(ThreadId thread, Deps deps) {
+        Interrupt interrupt = new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
+        boolean done = view.isFenced(thread.origin()) || raiseIfHere(interrupt);
+        if (done) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // An origin that has heard of the head saves the hop through the tracker.
+        long heardAt = deadlines.lastHeardAt(thread);
+        return heardAt == 0 || heardAt == self
+                ? sender.send(trackers.of(thread), interrupt)
+                : sender.send(heardAt, interrupt.on(Leg.TO_HEAD));
+    }
+
+    /**
+     * Sends an interrupt after the head, for a segment whose Java thread has got it. The segment has its copy at once:
+     * {@code Thread.interrupt()} may have returned, so the head must not come back and go on without it.
+     */
+    public CompletableFuture<Void> follow(ThreadSegment segment) {
+        CompletableFuture<Void> done = send(segment.id, Deps.NONE);
+        chase(segment, new Interrupt(segment.id, self, lastNumber, Deps.NONE, Leg.TO_CHAIN));
+        return done;
+    }
+
+    public void redirected(Redirect redirect) {
+        sender.redirected(redirect);
+    }
+
+    public void acknowledged(long number) {
+        sender.acknowledged(number);
+    }
+
+    // The way to the head
+
+    public void receive(Interrupt interrupt) {
+        if (endsHere(interrupt)) {
+            return;
+        }
+        switch (interrupt.leg()) {
+            case TO_TRACKER -> forwardAsTracker(interrupt);
+            case TO_ORIGIN -> forwardAsOrigin(interrupt);
+            case TO_HEAD -> {
+                if (!chaseIfCalling(interrupt)) {
+                    messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_CHAIN));
+                }
+            }
+            case TO_CHAIN -> chaseIfCalling(interrupt);
+            case SEARCH -> search(interrupt);
+            case TO_NAMED -> {
+                messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+                chaseIfCalling(interrupt);
+            }
+            case TO_ALL -> keep(interrupt);
+        }
+    }
+
+    private void forwardAsTracker(Interrupt interrupt) {
+        Place place = places.get(interrupt.thread());
+        if (place == null) {
+            messenger.send(interrupt.thread().origin(), Lane.URGENT, interrupt.on(Leg.TO_ORIGIN));
+            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+        } else {
+            messenger.send(place.member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+        }
+    }
+
+    /** Heartbeats make the origin a second tracker, at no cost. */
+    private void forwardAsOrigin(Interrupt interrupt) {
+        long heardAt = deadlines.lastHeardAt(interrupt.thread());
+        if (heardAt != 0 && heardAt != self) {
+            messenger.send(heardAt, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+        } else {
+            chaseIfCalling(interrupt);
+        }
+    }
+
+    private void search(Interrupt interrupt) {
+        keep(interrupt);
+        Place place = places.get(interrupt.thread());
+        if (place == null) {
+            messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), 0));
+        } else {
+            passOn(interrupt, place.member);
+        }
+    }
+
+    private boolean chaseIfCalling(Interrupt interrupt) {
+        ThreadSegment segment = segments.get(interrupt.thread());
+        if (segment == null || segment.calls.outcall() == null) {
+            return false;
+        }
+        chase(segment, interrupt);
+        return true;
+    }
+
+    /** As {@link #raiseIfHere}, and tells the sender. */
+    private boolean endsHere(Interrupt interrupt) {
+        boolean ends = raiseIfHere(interrupt);
+        if (ends) {
+            messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+        }
+        return ends;
+    }
+
+    /** Raises the interrupt if this member has the head. Returns whether it has, or knows that the thread is over. */
+    private boolean raiseIfHere(Interrupt interrupt) {
+        ThreadSegment segment = segments.get(interrupt.thread());
+        if (segment == null) {
+            return interrupt.thread().origin() == self;
+        }
+        if (segment.death() == null && segment.hasHead()) {
+            raise(segment, interrupt);
+        }
+        return segment.death() != null || segment.hasHead();
+    }
+
+    /** The copy takes the call's own lane, so it cannot overtake the head. */
+    private void chase(ThreadSegment segment, Interrupt interrupt) {
+        if (segment.ownInterrupts().keep(interrupt) && segment.calls.outcall() != null) {
+            messenger.send(segment.calls.outcall().target, Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
+        }
+    }
+
+    /** The head has come to this member, or the thread has died. */
+    public void arrived(ThreadSegment segment) {
+        if (segment.death() != null) {
+            reports.left(segment);
+        }
+        if (segment.interrupts().hasKept()) {
+            segment.interrupts().takeKept().forEach(this::endsHere);
+        }
+        forgetOldSearches();
+        Searches waiting = searches.isEmpty() ? null : searches.remove(segment.id);
+        if (waiting != null) {
+            waiting.interrupts.forEach(this::endsHere);
+        }
+        requests.arrived(segment);
+    }
+
+    private void raise(ThreadSegment segment, Interrupt interrupt) {
+        // This comes before the status, which the thread may act on at once. An interrupt that merges counts too.
+        segment.inheritLater(interrupt.deps());
+        if (segment.ownInterrupts().markRaised(interrupt)) {
+            segment.interruptJavaThread();
+            onRaise.run();
+            if (segment.lifetime() != null && segment.lifetime().standIn() != null) {
+                segment.lifetime().passingOn(send(segment.lifetime().standIn().id, interrupt.deps()));
+            }
+        }
+    }
+
+    // The tracker
+
+    public void reported(long from, Report report) {
+        Place older = places.get(report.thread());
+        if (older != null && older.number - report.number() > 0) {
+            return;
+        }
+        places.put(report.thread(), new Place(from, report.number()));
+        forgetOldSearches();
+        Searches waiting = searches.get(report.thread());
+        if (waiting != null) {
+            waiting.interrupts.forEach(interrupt -> passOn(interrupt, from));
+        }
+    }
+
+    public void retracted(Retract retract) {
+        long[] triples = retract.triples();
+        for (int i = 0; i < triples.length; i += 3) {
+            long number = triples[i + 2];
+            places.computeIfPresent(
+                    new ThreadId(triples[i], triples[i + 1]), (_, place) -> place.number == number ? null : place);
+        }
+    }
+
+    private void passOn(Interrupt interrupt, long member) {
+        messenger.send(member, Lane.URGENT, interrupt.on(Leg.TO_HEAD));
+        messenger.send(interrupt.sender(), Lane.URGENT, new Redirect(interrupt.number(), member));
+    }
+
+    private void keep(Interrupt interrupt) {
+        forgetOldSearches();
+        Searches earlier = searches.remove(interrupt.thread());
+        List<Interrupt> interrupts = earlier == null ? new ArrayList<>(1) : earlier.interrupts;
+        // A sender's newest stands for its others, so a thread that is interrupted without end has a short list.
+        interrupts.removeIf(kept -> kept.sender() == interrupt.sender() && kept.number() < interrupt.number());
+        if (interrupts.stream().noneMatch(interrupt::isCopyOf)) {
+            interrupts.add(interrupt);
+        }
+        searches.put(interrupt.thread(), new Searches(loop.nanoTime(), interrupts));
+    }
+
+    private void forgetOldSearches() {
+        while (!searches.isEmpty() && loop.nanoTime() - searches.firstEntry().getValue().atNanos > KEEP_NANOS) {
+            searches.pollFirstEntry();
+        }
+    }
+
+    // Membership
+
+    public void viewChanged(View now) {
+        view = now;
+        if (trackers.viewChanged(now)) {
+            places.values().removeIf(place -> now.member(place.member) == null);
+            reports.nodesChanged(segments.values());
+        }
+        sender.viewChanged(now);
+    }
+
+    public void expelled(String reason) {
+        sender.expelled(reason);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.weft.thread.interrupt;
+
+import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+
+/**
+ * Which node, a thread's <em>tracker</em>, is told where its head is. It is consistent hashing, so members with the
+ * same nodes in their views agree without a message, and a node that comes or goes changes the trackers of few threads.
+ */
+final class Trackers {
+    private static final int POINTS_PER_NODE = 8;
+
+    /** The low bits of a point on the ring are its node's index. */
+    private static final long INDEX_MASK = (1 << 20) - 1;
+
+    private long[] nodes;
+
+    /** Sorted, or empty until it is needed: while a cluster starts, its nodes change far more often. */
+    private long[] ring = {};
+
+    Trackers(View view) {
+        this.nodes = nodesOf(view);
+    }
+
+    /** Returns whether nodes have come or gone. */
+    boolean viewChanged(View now) {
+        long[] present = nodesOf(now);
+        if (Arrays.equals(present, nodes)) {
+            return false;
+        }
+        nodes = present;
+        ring = new long[0];
+        return true;
+    }
+
+    private static long[] nodesOf(View view) {
+        return view.members().stream()
+                .filter(View.Member::isNode)
+                .mapToLong(View.Member::incarnation)
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+
+    /** With no node left, it is the origin. */
+    long of(ThreadId thread) {
+        return nodes.length == 0 ? thread.origin() : nodeAt(start(thread));
+    }
+
+    /** All nodes of the view. The list never changes. */
+    LongList nodes() {
+        return LongList.of(nodes);
+    }
+
+    private int start(ThreadId thread) {
+        if (ring.length == 0) {
+            ring = new long[nodes.length * POINTS_PER_NODE];
+            Arrays.setAll(ring, i -> hash(nodes[i / POINTS_PER_NODE], ~(i % POINTS_PER_NODE)) | (i / POINTS_PER_NODE));
+            Arrays.sort(ring);
+        }
+        int at = Arrays.binarySearch(ring, hash(thread.origin(), thread.number()));
+        return at < 0 ? ~at : at;
+    }
+
+    private long nodeAt(int point) {
+        return nodes[(int) (ring[point % ring.length] & INDEX_MASK)];
+    }
+
+    private static long hash(long incarnation, long number) {
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(incarnation) + number) & ~INDEX_MASK;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.weft.thread.jvm;
+
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The {@link LockSupport} permits that the application has given to Java threads. The runtime parks threads too, and a
+ * park takes the JDK's permit, whoever gave it. So the application's are also noted here, where only its own parks take
+ * them.
+ */
+public final class Permits {
+    private static final ThreadMap<Thread> GIVEN = new ThreadMap<>();
+
+    private Permits() {}
+
+    /** Unparks the thread for the application. */
+    public static void give(Thread thread) {
+        GIVEN.put(thread, thread);
+        LockSupport.unpark(thread);
+    }
+
+    /** Takes the calling thread's permit, and returns whether it had one. */
+    public static boolean take() {
+        return GIVEN.remove(Thread.currentThread());
+    }
+}

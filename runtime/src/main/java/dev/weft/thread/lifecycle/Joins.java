@@ -1,0 +1,139 @@
+package dev.weft.thread.lifecycle;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.AskBusy;
+import dev.weft.thread.message.Message.Join;
+import dev.weft.thread.message.Message.Joined;
+import dev.weft.thread.message.Message.Unjoin;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** This member's open questions to the origins of other threads. */
+public final class Joins {
+    /** Completes with the origin's reply, or with a {@link ThreadFailedError} if this member is expelled first. */
+    public record Query(long number, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final Map<Long, Query> open = new LinkedHashMap<>();
+
+    /** The questions that {@link #watch} has asked. */
+    private final Map<ThreadSegment, Query> watches = new HashMap<>();
+
+    private long lastNumber;
+
+    public Joins(LocalMember local, ThreadSegments segments) {
+        this.local = local;
+        this.segments = segments;
+    }
+
+    public Query ask(ThreadId thread, boolean probe) {
+        return ask(thread, probe, number -> new Join(number, thread, probe, true));
+    }
+
+    /** As a join, but the thread's result is not sent. */
+    public Query askEnd(ThreadId thread) {
+        return ask(thread, false, number -> new Join(number, thread, false, false));
+    }
+
+    /** A member that is gone is not busy. */
+    public Query askBusy(long member) {
+        return ask(new ThreadId(member, 0), true, AskBusy::new);
+    }
+
+    private Query ask(ThreadId thread, boolean probe, LongFunction<Message> question) {
+        Query query = new Query(++lastNumber, thread, probe, new CompletableFuture<>());
+        if (needsNoAnswer(query)) {
+            query.reply.complete(originGone(query));
+        } else {
+            open.put(query.number, query);
+            local.expect(thread.origin(), 1);
+            local.send(thread.origin(), question.apply(query.number));
+        }
+        return query;
+    }
+
+    public void cancel(Query query) {
+        if (close(query.number) != null) {
+            local.send(query.thread.origin(), new Unjoin(query.number, query.thread));
+        }
+    }
+
+    public void answered(Joined joined) {
+        Query query = close(joined.query());
+        if (query != null) {
+            query.reply.complete(joined.reply());
+        }
+    }
+
+    /** A segment that holds an application lock between calls is in no call chain, so it watches its origin. */
+    public void watch(ThreadSegment segment) {
+        if (!watches.containsKey(segment)) {
+            Query query = ask(segment.id, false);
+            watches.put(segment, query);
+            var _ = query.reply.whenComplete((_, expelled) -> {
+                watches.remove(segment);
+                if (expelled == null && segment.locks().held() > 0 && segments.get(segment.id) == segment) {
+                    segment.kill("it ended or failed while it held a lock on " + local.nameOf(local.self));
+                }
+            });
+        }
+    }
+
+    /**
+     * Otherwise a long-lived thread would leave a question here, and at its origin, for each lock that it ever took.
+     */
+    public void unwatch(ThreadSegment segment) {
+        Query query = watches.isEmpty() ? null : watches.remove(segment);
+        if (query != null) {
+            cancel(query);
+        }
+    }
+
+    public void viewChanged() {
+        for (Query query : List.copyOf(open.values())) {
+            if (needsNoAnswer(query)) {
+                answered(new Joined(query.number, originGone(query)));
+            }
+        }
+    }
+
+    public void expelled(String reason) {
+        open.values().forEach(query -> query.reply.completeExceptionally(new ThreadFailedError(reason)));
+        open.clear();
+    }
+
+    /**
+     * An error is due as soon as the origin is evicted (P6). To say that its thread is not alive must await the fence.
+     */
+    private boolean needsNoAnswer(Query query) {
+        long origin = query.thread.origin();
+        return query.probe ? local.view().isFenced(origin) : local.isGone(origin);
+    }
+
+    private Reply originGone(Query query) {
+        String reason = "thread " + query.thread + " failed or is forgotten, with its origin: ";
+        return query.probe
+                ? Reply.of(false)
+                : Reply.of(Reply.Kind.FAILED, reason + local.view().describeGone(query.thread.origin()));
+    }
+
+    private @Nullable Query close(long number) {
+        Query query = open.remove(number);
+        if (query != null) {
+            local.expect(query.thread.origin(), -1);
+        }
+        return query;
+    }
+}

@@ -1,0 +1,293 @@
+package dev.weft.thread.lifecycle;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
+import dev.weft.spi.Attempts;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.jvm.OutOfMemory;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Message.Join;
+import dev.weft.thread.message.Message.Joined;
+import dev.weft.thread.message.Message.Unjoin;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Lifetime;
+import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The threads that begin on this member: admits and starts them, and tells others how they ended. */
+public final class Origin {
+    /** The name of the runtime's own threads. */
+    public static final String INTERNAL_NAME = "weft-chore";
+
+    public final StartQueue waiting;
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final ResidentObjects residents;
+    private final Meters meters;
+    private final EndedThreads endedThreads = new EndedThreads();
+    private final List<ThreadSegment> ordinary = new ArrayList<>();
+    private @Nullable Function<Outcome, byte[]> encoder;
+    private long lastNumber;
+    private int live;
+    private int notBegun;
+    private final Admission admission;
+    private final long joinedNanos;
+
+    public Origin(LocalMember local, ThreadSegments segments, ResidentObjects residents, Meters meters) {
+        this.local = local;
+        this.segments = segments;
+        this.residents = residents;
+        this.meters = meters;
+        this.waiting = new StartQueue(local.loop, this::hasRoom);
+        this.joinedNanos = local.loop.nanoTime();
+        this.admission = new Admission(joinedNanos);
+    }
+
+    /**
+     * Makes the calling Java thread a logical thread. It may be one already: some pools wipe thread-locals between
+     * tasks.
+     */
+    public ThreadSegment attach() {
+        Thread thread = Thread.currentThread();
+        ThreadSegment known = ThreadSegments.of(thread);
+        if (known != null && known.local == local && known.death() == null) {
+            return known;
+        }
+        ThreadSegment segment = create(true, thread.getName());
+        segment.attachThread(thread);
+        ordinary.add(segment);
+        return segment;
+    }
+
+    /** Overload is met here, where a thread starts, and never in mid-chain. */
+    public boolean admits() {
+        return waiting.isEmpty() && hasRoom();
+    }
+
+    boolean hasRoom() {
+        return admission.admits(local.loop.heldNanos(), live)
+                && notBegun < Limits.BACKLOG
+                && live < Limits.LIVE_THREADS;
+    }
+
+    public void queued(long millis) {
+        admission.queued(local.loop.nanoTime(), millis);
+    }
+
+    /** If the starter asked before this member had joined, the thread's first call counts that wait as its own. */
+    public Lifetime start(
+            @Nullable String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder, long askedNanos) {
+        encoder = outcomeEncoder;
+        admission.started();
+        ThreadSegment started = spawn(name, segment -> task);
+        started.calls.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
+        return Objects.requireNonNull(started.lifetime());
+    }
+
+    /** See {@code Threads.startStandIn}. */
+    public Lifetime startStandIn(
+            ThreadSegment caller, String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder) {
+        caller.checkAlive();
+        Lifetime lifetime =
+                start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, joinedNanos);
+        Objects.requireNonNull(caller.lifetime()).setStandIn(segments.get(lifetime.thread()));
+        return lifetime;
+    }
+
+    public static boolean wasInterrupted(ThreadSegment segment) {
+        return segment.interrupts().anyRaised();
+    }
+
+    /** Starts a thread for work of the runtime's own that runs application code. It is never held back. */
+    public ThreadSegment startInternal(Consumer<ThreadSegment> work) {
+        return startInternal(INTERNAL_NAME, work);
+    }
+
+    public ThreadSegment startInternal(String name, Consumer<ThreadSegment> work) {
+        return spawn(name, segment -> () -> {
+            try {
+                work.accept(segment);
+            } catch (OutOfMemoryError e) {
+                OutOfMemory.inRuntime(e);
+                throw e;
+            }
+            return null;
+        });
+    }
+
+    private ThreadSegment spawn(@Nullable String name, Function<ThreadSegment, Callable<?>> task) {
+        ThreadSegment segment = create(false, name);
+        meters.started();
+        live++;
+        notBegun++;
+        segments.newThread(segment, () -> run(segment, task.apply(segment))).start();
+        return segment;
+    }
+
+    private ThreadSegment create(boolean isOrdinary, @Nullable String name) {
+        ThreadSegment segment = segments.create(new ThreadId(local.self, ++lastNumber), new CallChain(1));
+        segment.beginHere(new Lifetime(segment.id, isOrdinary, name, local.loop.heldNanos()));
+
+        return segment;
+    }
+
+    private void run(ThreadSegment segment, Callable<?> task) {
+        Object value = null;
+        Throwable thrown = null;
+        try {
+            begin(segment);
+            try {
+                value = task.call();
+            } finally {
+                if (segment.death() == null && segment.inherit()) {
+                    segment.resume(); // it fails if its interrupter's writes are lost
+                }
+            }
+        } catch (Throwable e) {
+            OutOfMemory.inApplication(e);
+            thrown = e;
+        }
+        finish(segment, value, thrown);
+    }
+
+    private void begin(ThreadSegment segment) {
+        try (var _ = local.loop.lock()) {
+            notBegun--;
+        }
+        segment.checkAlive();
+        segment.nameJavaThread();
+    }
+
+    private void finish(ThreadSegment segment, @Nullable Object value, @Nullable Throwable thrown) {
+        try (var _ = local.loop.lock()) {
+            live--;
+            Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
+            lifetime.exit();
+            segment.detachThread();
+            if (segment.death() == null) {
+                segments.remove(segment);
+                residents.unpinAll(segment);
+                end(lifetime, value, thrown);
+            } else if (thrown instanceof ThreadFailedError) {
+                end(lifetime, null, thrown);
+            } else {
+                failed(segment);
+            }
+        }
+    }
+
+    public void failed(ThreadSegment segment) {
+        Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
+        if (!lifetime.isDone()) {
+            end(lifetime, null, new ThreadFailedError(segment.describe(Objects.requireNonNull(segment.death()))));
+        }
+    }
+
+    private void end(Lifetime lifetime, @Nullable Object value, @Nullable Throwable thrown) {
+        if (lifetime.isDone()) {
+            return;
+        }
+        lifetime.end(value, thrown);
+        lifetime.wakeJoiners(local.loop);
+        if (thrown instanceof ThreadFailedError) {
+            admission.failed(local.loop.heldNanos());
+        } else if (!lifetime.ordinary) {
+            admission.ended(local.loop.heldNanos());
+        }
+        meters.ended(lifetime);
+        endedThreads.add(lifetime);
+        lifetime.dismissStandIn();
+        lifetime.takeJoiners().forEach(joiner -> answer(joiner, lifetime));
+    }
+
+    /** Null if the thread is not remembered. */
+    public @Nullable Lifetime find(ThreadId thread) {
+        ThreadSegment segment = segments.get(thread);
+        if (segment == null) {
+            return endedThreads.find(thread);
+        }
+        endIfOver(segment);
+        return segment.lifetime();
+    }
+
+    public void join(long from, Join join) {
+        Lifetime lifetime = find(join.thread());
+        Lifetime.Joiner joiner = new Lifetime.Joiner(from, join.query(), join.wantsResult());
+        if (join.probe()) {
+            local.send(from, new Joined(join.query(), Reply.of(lifetime != null && !lifetime.isDone())));
+        } else if (lifetime == null) {
+            local.send(from, new Joined(join.query(), Reply.of(Reply.Kind.REFUSED, forgotten(join.thread()))));
+        } else if (lifetime.isDone()) {
+            answer(joiner, lifetime);
+        } else {
+            lifetime.addJoiner(joiner);
+        }
+    }
+
+    static String forgotten(ThreadId thread) {
+        return "thread " + thread + " is unknown: it never ran, or its origin has since seen over 100,000 threads end";
+    }
+
+    public void unjoin(long from, Unjoin unjoin) {
+        ThreadSegment segment = segments.get(unjoin.thread());
+        if (segment != null && segment.lifetime() != null) {
+            segment.lifetime().removeJoiner(from, unjoin.query());
+        }
+    }
+
+    private void answer(Lifetime.Joiner joiner, Lifetime lifetime) {
+        Function<Outcome, byte[]> encode = encoder;
+        if (lifetime.thrown() instanceof ThreadFailedError failure) {
+            local.send(
+                    joiner.member(),
+                    new Joined(joiner.query(), Reply.of(Reply.Kind.FAILED, "" + failure.getMessage())));
+        } else if (encode == null || !joiner.wantsResult() || (lifetime.thrown() == null && lifetime.value() == null)) {
+            local.send(joiner.member(), new Joined(joiner.query(), Reply.DONE));
+        } else if (local.expelled() == null) {
+            startInternal(segment -> {
+                Reply reply = encode(encode, lifetime);
+                try (var _ = local.loop.lock()) {
+                    local.send(joiner.member(), new Joined(joiner.query(), reply));
+                }
+            });
+        }
+    }
+
+    private static Reply encode(Function<Outcome, byte[]> encode, Lifetime lifetime) {
+        try {
+            return Reply.done(encode.apply(lifetime));
+        } catch (RuntimeException | Error e) {
+            return Reply.of(Reply.Kind.REFUSED, "the result of thread " + lifetime.thread() + " cannot be sent: " + e);
+        }
+    }
+
+    /** Nothing announces the end of an ordinary thread. */
+    public void tick() {
+        ordinary.removeIf(this::endIfOver);
+    }
+
+    private boolean endIfOver(ThreadSegment segment) {
+        Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
+        if (lifetime.ordinary
+                && segment.death() == null
+                && segment.thread() != null
+                && !segment.thread().isAlive()) {
+            segments.remove(segment);
+            residents.unpinAll(segment);
+            end(lifetime, null, null);
+        }
+        return lifetime.isDone();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.weft.thread.message;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+
+/**
+ * What travels with the head of a thread, in calls and in returns alike.
+ *
+ * @param interrupted the interrupt status
+ * @param permit whether the application has unparked the thread; see {@code JavaThreads}
+ * @param loading whether the call was made to load an object's state
+ * @param progressMillis see {@code Progress}
+ * @param contended see {@code MonitorUse.contended}
+ * @param raised pairs of a sender and the number of its newest interrupt that has been raised
+ * @param reports see {@code ReportTrail}
+ * @param deps the unsaved records that the thread has seen
+ * @param anchors where the thread holds an application lock between calls; see {@code AppLocks}
+ * @param context see {@code ThreadContext}
+ */
+public record Baggage(
+        boolean interrupted,
+        boolean permit,
+        boolean loading,
+        int progressMillis,
+        int contended,
+        long[] raised,
+        int reports,
+        Deps deps,
+        long[] anchors,
+        byte[] context)
+        implements Writable {
+    public static final long[] NONE = {};
+
+    public static Baggage read(In in) {
+        int flags = in.count();
+        return new Baggage(
+                (flags & 1) != 0,
+                (flags & 4) != 0,
+                (flags & 2) != 0,
+                in.count(),
+                flags >>> 4,
+                readNumbers(in),
+                in.count(),
+                Deps.read(in),
+                readNumbers(in),
+                (flags & 8) != 0 ? in.bytes() : Reply.EMPTY);
+    }
+
+    @Override
+    public void write(Out out) {
+        out.varint((interrupted ? 1 : 0)
+                | (loading ? 2 : 0)
+                | (permit ? 4 : 0)
+                | (context.length > 0 ? 8 : 0)
+                | (contended << 4));
+        out.varint(progressMillis);
+        writeNumbers(out, raised);
+        deps.write(out.varint(reports));
+        writeNumbers(out, anchors);
+        if (context.length > 0) {
+            out.bytes(context);
+        }
+    }
+
+    static long[] readNumbers(In in) {
+        int count = in.count();
+        long[] numbers = count == 0 ? NONE : new long[count];
+        for (int i = 0; i < count; i++) {
+            numbers[i] = in.varint();
+        }
+        return numbers;
+    }
+
+    static void writeNumbers(Out out, long[] numbers) {
+        out.varint(numbers.length);
+        for (long number : numbers) {
+            out.varint(number);
+        }
+    }
+}

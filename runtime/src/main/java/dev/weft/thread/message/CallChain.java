@@ -1,0 +1,142 @@
+package dev.weft.thread.message;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where a thread has frames and which monitors it holds, on all members. It is a stack, since Java nests both, and each
+ * call carries it.
+ *
+ * <p>An entry is a member with a monitor's name, or with 0 for a frame on a member that no earlier entry names. Each
+ * re-entry into a monitor pushes an entry, so it needs no message. While the head is elsewhere, a member remembers a
+ * prefix of the true stack. So it never fails a thread for the eviction of a member that the thread has already left.
+ */
+public final class CallChain implements Writable {
+    private long[] entries;
+    private int size;
+
+    public CallChain(int capacity) {
+        entries = new long[2 * capacity];
+    }
+
+    static CallChain read(In in) {
+        int size = in.count();
+        CallChain callChain = new CallChain(size + 2);
+        for (int i = 0; i < size; i++) {
+            long word = in.varint();
+            callChain.push(word >>> 1, (word & 1) == 0 ? 0 : in.i64());
+        }
+        return callChain;
+    }
+
+    @Override
+    public void write(Out out) {
+        out.varint(size);
+        for (int i = 0; i < size; i++) {
+            out.varint(member(i) << 1 | (monitor(i) == 0 ? 0 : 1));
+            if (monitor(i) != 0) {
+                out.i64(monitor(i));
+            }
+        }
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public long member(int index) {
+        return entries[2 * index];
+    }
+
+    public long monitor(int index) {
+        return entries[2 * index + 1];
+    }
+
+    public void push(long member, long monitor) {
+        if (2 * size == entries.length) {
+            entries = Arrays.copyOf(entries, 4 * size + 4);
+        }
+        entries[2 * size] = member;
+        entries[2 * size + 1] = monitor;
+        size++;
+    }
+
+    public void truncate(int newSize) {
+        size = Math.min(size, newSize);
+    }
+
+    public boolean holdsAnyOn(long member) {
+        for (int i = 0; i < size(); i++) {
+            if (member(i) == member && monitor(i) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean names(long member) {
+        for (int i = size - 1; i >= 0; i--) {
+            if (member(i) == member) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Cuts it to what the member may remember once the head has left: at least {@code kept} entries, and all its holds.
+     * A re-entry does not count, since it ends without a message, and so may the holds below it.
+     */
+    public void leave(long member, int kept) {
+        while (size > kept && (member(size - 1) != member || isReentry(size - 1))) {
+            size--;
+        }
+    }
+
+    private boolean isReentry(int index) {
+        return monitor(index) != 0 && find(monitor(index), index) >= 0;
+    }
+
+    /** The incarnation on which the thread holds the monitor, or 0. */
+    public long holder(long monitor) {
+        int index = find(monitor, size);
+        return index < 0 ? 0 : member(index);
+    }
+
+    public boolean holdsTwice(long monitor) {
+        int index = find(monitor, size);
+        return index >= 0 && isReentry(index);
+    }
+
+    /** Takes off the newest hold of the monitor, if there is one. */
+    public void pop(long monitor) {
+        int index = find(monitor, size);
+        if (index >= 0) {
+            size--;
+            System.arraycopy(entries, 2 * index + 2, entries, 2 * index, 2 * (size - index));
+        }
+    }
+
+    public List<Long> monitors() {
+        Set<Long> monitors = new LinkedHashSet<>();
+        for (int i = 0; i < size; i++) {
+            if (monitor(i) != 0) {
+                monitors.add(monitor(i));
+            }
+        }
+        return List.copyOf(monitors);
+    }
+
+    private int find(long monitor, int below) {
+        int index = below - 1;
+        while (index >= 0 && monitor(index) != monitor) {
+            index--;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.weft.thread.message;
+
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import dev.weft.wire.Writable;
+import java.nio.charset.StandardCharsets;
+
+/** The answer to a call or a join. */
+public record Reply(Kind kind, byte[] payload) implements Writable {
+    public static final byte[] EMPTY = {};
+    public static final Reply DONE = new Reply(Kind.DONE, EMPTY);
+    private static final Reply YES = of(Kind.DONE, 1);
+    private static final Reply NO = of(Kind.DONE, 0);
+
+    /** The order is part of the wire format. */
+    public enum Kind {
+        DONE,
+        /** Nothing was done; the payload names the incarnation to try. */
+        MOVED,
+        /** The payload is the message of a {@code RefusedError}. */
+        REFUSED,
+        /** The payload is the message of a {@code ThreadFailedError}. */
+        FAILED
+    }
+
+    private static final Kind[] KINDS = Kind.values();
+
+    static Reply read(In in) {
+        return new Reply(KINDS[in.u8()], in.bytes());
+    }
+
+    public static Reply done(byte[] payload) {
+        return new Reply(Kind.DONE, payload);
+    }
+
+    public static Reply of(Kind kind, long number) {
+        return new Reply(kind, new Out(10).varint(number).toBytes());
+    }
+
+    public static Reply of(Kind kind, String text) {
+        return new Reply(kind, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static Reply of(boolean answer) {
+        return answer ? YES : NO;
+    }
+
+    public long number() {
+        return new In(payload).varint();
+    }
+
+    public boolean yes() {
+        return number() != 0;
+    }
+
+    public String text() {
+        return new String(payload, StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void write(Out out) {
+        out.u8(kind.ordinal()).bytes(payload);
+    }
+}

@@ -1,0 +1,201 @@
+package dev.weft.thread.metrics;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.inspect.CallTime;
+import dev.weft.inspect.Histogram;
+import dev.weft.inspect.MethodName;
+import dev.weft.inspect.MethodTotals;
+import dev.weft.inspect.Metric;
+import dev.weft.inspect.RecentCalls;
+import dev.weft.inspect.Vitals;
+import dev.weft.latency.CallTimes;
+import dev.weft.model.Ref;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Lifetime;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import dev.weft.timers.TimerScheduler;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what a member does. Every call is timed; one in about {@value #SAMPLE} counts towards the hottest objects. */
+public final class Meters {
+    private static final int SAMPLE = 32;
+    private static final int HOTTEST = 10;
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final ResidentObjects residents;
+    private final QueueReports queueReports;
+    private final Supplier<TimerScheduler> timers;
+    private final CallTimes methods = new CallTimes();
+    private final Histogram callTimes = new Histogram();
+    private final Histogram threadTimes = new Histogram();
+    private final Histogram queueTimes = new Histogram();
+    private final HeavyHitters called;
+    private final HeavyHitters contended;
+
+    private long calls;
+    private long lockWaits;
+    private long started;
+    private long ended;
+    private long failed;
+    private long interrupts;
+    private long savesWithHolder;
+    private int untilSample = 1;
+
+    public Meters(
+            LocalMember local,
+            ThreadSegments segments,
+            ResidentObjects residents,
+            QueueReports queueReports,
+            Supplier<TimerScheduler> timers) {
+        this.local = local;
+        this.segments = segments;
+        this.residents = residents;
+        this.queueReports = queueReports;
+        this.timers = timers;
+        called = new HeavyHitters(local.loop.nanoTime());
+        contended = new HeavyHitters(local.loop.nanoTime());
+    }
+
+    /** The frame has begun, or has taken its own object's monitor. For its own thread, without the lock. */
+    public static void entered(Frame frame) {
+        frame.queued(frame.segment.monitors.takeQueuedNanos());
+    }
+
+    /** An operation that the frame asked for at that time is over. For its own thread, without the lock. */
+    public void returned(@Nullable Frame frame, Op op, long sinceNanos) {
+        if (frame != null) {
+            long nanos = local.loop.nanoTime() - sinceNanos;
+            switch (op) {
+                case ENTER -> frame.queued(nanos);
+                case WAIT -> frame.waited(nanos);
+                default -> frame.calledOnward(nanos);
+            }
+        }
+    }
+
+    /** An operation that arrived at that time has ended here, and has released. It has a frame if it was a call. */
+    public void served(ThreadSegment segment, @Nullable Frame frame, long sinceNanos) {
+        segment.monitors.takeQueuedNanos();
+        if (frame == null) {
+            return;
+        }
+        calls++;
+        long now = local.loop.heldNanos();
+        callTimes.add(now - sinceNanos);
+        MethodName method = frame.method;
+        if (method != null) {
+            methods.add(
+                    method,
+                    frame.ref(),
+                    segment.id,
+                    sinceNanos,
+                    now,
+                    frame.onwardNanos(),
+                    frame.lockNanos(),
+                    frame.waitNanos());
+        }
+        if (--untilSample == 0) {
+            // Uneven gaps, so that a program's own rhythm does not decide which objects are seen.
+            untilSample = 1 + Math.floorMod(HashCommon.murmurHash3(calls), 2 * SAMPLE - 1);
+            called.add(frame.ref(), now);
+        }
+    }
+
+    /** The segment joins a monitor's queue or its waiters. */
+    public void awaits(ThreadSegment segment) {
+        segment.monitors.startClock(local.loop.heldNanos());
+    }
+
+    /** The segment found the monitor held. */
+    public void contends(ThreadSegment segment, ResidentObject resident) {
+        awaits(segment);
+        lockWaits++;
+        contended.add(resident.ref, segment.monitors.awaitingSinceNanos());
+    }
+
+    public void dequeued(ThreadSegment segment) {
+        long nanos = segment.monitors.stopClock(local.loop.heldNanos());
+        queueTimes.add(nanos);
+        queueReports.waited(segment.id, nanos);
+    }
+
+    public void started() {
+        started++;
+    }
+
+    public void ended(Lifetime lifetime) {
+        if (!lifetime.ordinary) {
+            ended++;
+            failed += lifetime.thrown() instanceof ThreadFailedError ? 1 : 0;
+            threadTimes.add(local.loop.heldNanos() - lifetime.startNanos);
+        }
+    }
+
+    public void savedWithHolder() {
+        savesWithHolder++;
+    }
+
+    public void interrupted() {
+        interrupts++;
+    }
+
+    /** Shares the live histograms, so it must be written out before the lock is let go. */
+    public Vitals read() {
+        long now = local.loop.nanoTime();
+        Set<Ref> hottest = new LinkedHashSet<>(contended.top(HOTTEST, now));
+        hottest.addAll(called.top(HOTTEST, now));
+        return new Vitals(
+                Arrays.stream(Metric.values()).map(this::value).toList(),
+                callTimes,
+                threadTimes,
+                queueTimes,
+                hottest.stream()
+                        .map(ref -> new Vitals.Hot(
+                                ref.toString(), (int) Math.ceil(SAMPLE * called.perSecond(ref, now)), (int)
+                                        Math.ceil(contended.perSecond(ref, now))))
+                        .toList());
+    }
+
+    /** Shares the live histograms too. */
+    public List<MethodTotals> methodTotals() {
+        return methods.totals();
+    }
+
+    public List<RecentCalls> recentCalls(int minutes, CallTime.Rank by) {
+        return methods.recent(minutes, by, local.loop.nanoTime());
+    }
+
+    private long value(Metric metric) {
+        Runtime jvm = Runtime.getRuntime();
+        return switch (metric) {
+            case CALLS -> calls;
+            case LOCK_WAITS -> lockWaits;
+            case THREADS_STARTED -> started;
+            case THREADS_ENDED -> ended;
+            case THREADS_FAILED -> failed;
+            case INTERRUPTS -> interrupts;
+            case THREADS_PRESENT -> segments.size();
+            case OBJECTS_IN_HEAP -> residents.all().size();
+            case UNRELEASED_SAVES -> savesWithHolder;
+            case TIMERS_FIRED -> timers.get().fired();
+            case TIMER_FAILURES -> timers.get().failed();
+            case TIMER_WAKE_UPS -> timers.get().waiting();
+            case LEASED -> local.membership.leased() ? 1 : 0;
+            case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
+            case HEAP_LIMIT -> jvm.maxMemory();
+            case OFF_HEAP -> local.hasShards() ? local.shards().offHeapBytes() : 0;
+        };
+    }
+}

@@ -1,0 +1,45 @@
+package dev.weft.thread.metrics;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.Queued;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Tells origins how long their threads have queued here, for a carrier or a monitor; see {@code Admission}. A wait
+ * counts when it ends, so a queue that stands still, which fewer starts would not shorten, holds nobody back.
+ */
+public final class QueueReports {
+    /** Shorter waits are ordinary scatter. */
+    private static final long LONG_NANOS = 50 * Limits.MILLI;
+
+    private static final long MOST_COUNTED_NANOS = 1_000 * Limits.MILLI;
+    private static final long GATHER_NANOS = 10 * Limits.MILLI;
+
+    private final Loop loop;
+    private final BiConsumer<Long, Message> sender;
+    private final Long2LongLinkedOpenHashMap millisByOrigin = new Long2LongLinkedOpenHashMap();
+
+    public QueueReports(Loop loop, BiConsumer<Long, Message> sender) {
+        this.loop = loop;
+        this.sender = sender;
+    }
+
+    public void waited(ThreadId thread, long nanos) {
+        if (nanos > LONG_NANOS) {
+            if (millisByOrigin.isEmpty()) {
+                loop.schedule(GATHER_NANOS, this::send);
+            }
+            millisByOrigin.addTo(thread.origin(), Math.min(nanos, MOST_COUNTED_NANOS) / Limits.MILLI);
+        }
+    }
+
+    private void send() {
+        while (!millisByOrigin.isEmpty()) {
+            sender.accept(millisByOrigin.firstLongKey(), new Queued(millisByOrigin.removeFirstLong()));
+        }
+    }
+}

@@ -1,0 +1,291 @@
+package dev.weft.thread.monitor;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
+import dev.weft.model.Stamp;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.save.Saves;
+import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Monitor.Place;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The monitors of this node's objects. A monitor has one holder, named by thread ID, and passes straight to the head of
+ * its queue. Re-entries are counted in the {@code CallChain}, and never come here.
+ *
+ * <p>A dead thread's exits release nothing: {@code Rollbacks} frees its monitors once it is fenced.
+ */
+public final class Monitors {
+    private final LocalMember local;
+    private final ResidentObjects residents;
+    private final Causality causality;
+    private final Saves saves;
+    private final UnlockedWrites unlocked;
+    private final Meters meters;
+    private final Predicate<Ref> heldByStuckThread;
+
+    /** Monitors that dead waiters regained only to run their handlers. */
+    private final Map<ThreadSegment, ResidentObject> regained = new HashMap<>();
+
+    private long tokens;
+
+    public Monitors(
+            LocalMember local,
+            ResidentObjects residents,
+            Causality causality,
+            Saves saves,
+            UnlockedWrites unlocked,
+            Meters meters,
+            Predicate<Ref> heldByStuckThread) {
+        this.local = local;
+        this.residents = residents;
+        this.causality = causality;
+        this.saves = saves;
+        this.unlocked = unlocked;
+        this.meters = meters;
+        this.heldByStuckThread = heldByStuckThread;
+    }
+
+    /** The outermost entry. Queueing ignores interrupts, as in one process. */
+    public void enter(ThreadSegment segment, ResidentObject resident) {
+        try {
+            segment.await(() -> hold(segment, resident));
+            unlocked.holding(segment, resident);
+        } catch (Error e) {
+            giveUp(segment, resident);
+            throw e;
+        }
+    }
+
+    /** For a segment that has failed on its way in. */
+    public void giveUp(ThreadSegment segment, ResidentObject resident) {
+        try (var _ = local.loop.lock()) {
+            segment.callChain().pop(segment.monitorName(resident));
+            withdraw(segment, resident);
+        }
+    }
+
+    /** A step: done once the segment is the holder, and may run. */
+    public boolean hold(ThreadSegment segment, ResidentObject resident) {
+        if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
+            return false;
+        }
+        segment.callChain().push(local.self, segment.monitorName(resident));
+        return true;
+    }
+
+    /** A step: done once the segment is the holder. */
+    boolean take(ThreadSegment segment, ResidentObject resident) {
+        if (resident.holder() == null) {
+            if (heldByStuckThread.test(resident.ref)) {
+                local.retryLater(segment); // held on an earlier owner, by a thread that may still run
+                return false;
+            }
+            grant(segment, resident);
+        } else if (resident.holder() != segment && segment.monitors.awaited() == null) {
+            resident.putInLine(segment, Place.QUEUED);
+            meters.contends(segment, resident);
+            if (segment.frame() != null) {
+                segment.frame().queues();
+            }
+        }
+        return resident.holder() == segment;
+    }
+
+    /** The outermost exit. The monitor is left even if the state cannot be saved. */
+    public void exit(ThreadSegment segment, ResidentObject resident) {
+        try {
+            saves.release(segment, resident);
+        } finally {
+            try (var _ = local.loop.lock()) {
+                segment.callChain().pop(segment.monitorName(resident));
+                if (segment.death() == null) {
+                    Causality.exchangeDepsOnExit(segment, resident);
+                    free(segment, resident);
+                }
+            }
+        }
+        segment.checkAlive();
+    }
+
+    /**
+     * {@code Object.wait}. Returns true if an interrupt ended it, with the status cleared. A waiter that is both
+     * notified and interrupted returns normally with the status set, so that no notification is lost.
+     */
+    public boolean await(ThreadSegment segment, ResidentObject resident, long nanos) {
+        try (var _ = local.loop.lock()) {
+            segment.checkAlive();
+            if (segment.clearInterrupt()) {
+                return true;
+            }
+        }
+        saves.release(segment, resident);
+        Wait wait = new Wait(segment, resident, nanos);
+        try {
+            segment.await(wait::step);
+            unlocked.holding(segment, resident);
+        } catch (ThreadFailedError e) {
+            regainToUnwind(segment, resident, wait.begun);
+            throw e;
+        } finally {
+            if (wait.timer != null) {
+                try (var _ = local.loop.lock()) {
+                    wait.timer.cancel();
+                }
+            }
+        }
+        return wait.interrupted;
+    }
+
+    private final class Wait {
+        private final ThreadSegment segment;
+        private final ResidentObject resident;
+        private final long nanos;
+        private Loop.@Nullable Timer timer;
+        private boolean begun;
+        private boolean timedOut;
+        private boolean interrupted;
+
+        Wait(ThreadSegment segment, ResidentObject resident, long nanos) {
+            this.segment = segment;
+            this.resident = resident;
+            this.nanos = nanos;
+        }
+
+        boolean step() {
+            if (!begun) {
+                begun = true;
+                Causality.exchangeDepsOnExit(segment, resident);
+                free(segment, resident);
+                resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
+                meters.awaits(segment);
+                if (nanos > 0) {
+                    timer = local.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
+                        timedOut = true;
+                        segment.wake();
+                    });
+                }
+            }
+            if (segment.monitors.place().isWaiting()) {
+                interrupted = segment.isInterrupted();
+                if (!interrupted && !timedOut) {
+                    return false;
+                }
+                segment.leaveLine();
+            }
+            if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
+                return false;
+            }
+            if (interrupted) {
+                segment.clearInterrupt();
+            }
+            return true;
+        }
+    }
+
+    /** A dead waiter's handlers are inside the monitor. It has the grace to regain it; after that they are skipped. */
+    private void regainToUnwind(ThreadSegment segment, ResidentObject resident, boolean released) {
+        Death death = Objects.requireNonNull(segment.death());
+        if (!released) {
+            return;
+        }
+        try (var _ = local.loop.lock()) {
+            withdraw(segment, resident);
+        }
+        if (resident.touchedBy(segment) == 0 && (segment.frame() == null || segment.frame().resident != resident)) {
+            return; // the block's code is not in this object
+        }
+        segment.block(() -> {
+            if (!resident.isDiscarded() && local.expelled() == null && take(segment, resident)) {
+                regained.put(segment, resident);
+                return true;
+            }
+            if (!resident.isDiscarded() && !segment.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {
+                return false;
+            }
+            withdraw(segment, resident);
+            death.skipHandlers();
+            return true;
+        });
+    }
+
+    /** The monitor that a dead waiter regained for its handlers, if any. It is free to go once they have run. */
+    public @Nullable ResidentObject takeRegained(ThreadSegment segment) {
+        return regained.remove(segment);
+    }
+
+    /**
+     * Takes a segment that has failed out of line. It has run no code under this hold, so it may give that up at once.
+     */
+    private void withdraw(ThreadSegment segment, ResidentObject resident) {
+        boolean notified = segment.monitors.place() == Place.NOTIFIED
+                || (resident.holder() == segment && resident.wasHolderNotified());
+        if (resident.holder() == segment) {
+            free(segment, resident);
+        }
+        segment.leaveLine();
+        if (notified) {
+            signal(resident, false);
+        }
+    }
+
+    /** Moves one waiter, or all, to the queue. A step that is always done. */
+    public boolean signal(ResidentObject resident, boolean all) {
+        for (ThreadSegment waiter = resident.firstWaiter(); waiter != null; waiter = resident.firstWaiter()) {
+            resident.putInLine(waiter, Place.NOTIFIED);
+            if (resident.holder() == null) {
+                grant(waiter, resident);
+            } else {
+                meters.awaits(waiter);
+            }
+            if (!all) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    /** Terms rise when an object changes owner, and the count rises while it does not. */
+    public long token(ThreadSegment segment, ResidentObject resident) {
+        segment.await(() -> {
+            if (resident.token() == 0) {
+                resident.giveToken(Stamp.of(resident.term, ++tokens));
+            }
+            return true;
+        });
+        return resident.token();
+    }
+
+    /** Passes the monitor to the next in line. */
+    public void free(ThreadSegment segment, ResidentObject resident) {
+        ThreadSegment next = resident.endHold(segment);
+        if (next != null) {
+            meters.dequeued(next);
+            grant(next, resident);
+        }
+        residents.leave(resident);
+    }
+
+    /** Moves a dead segment's hold, with its unsaved writes, to the thread that will undo them. */
+    public void transfer(ThreadSegment from, ThreadSegment to, ResidentObject resident) {
+        resident.transferHold(from, to);
+    }
+
+    private void grant(ThreadSegment segment, ResidentObject resident) {
+        residents.use(resident);
+        resident.beginHold(segment);
+        segment.wake();
+    }
+}

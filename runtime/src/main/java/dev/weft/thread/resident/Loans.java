@@ -1,0 +1,360 @@
+package dev.weft.thread.resident;
+
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.change.History;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message.LoanClaim;
+import dev.weft.thread.message.Message.LoanClaimed;
+import dev.weft.thread.message.Message.LoanWrite;
+import dev.weft.thread.message.Message.LoanWritten;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.LoanedWrite;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a shard without failing a thread. The log moves in one step. Each object that is in use stays on the old
+ * primary, on loan, and saves through the new one until it falls idle; meanwhile the new primary redirects its callers.
+ * So an object has one owner and one log at any time.
+ *
+ * <p>The old primary is the <em>borrower</em>. A <em>stamp</em> is a record's place in its shard's log, which only the
+ * primary can give.
+ *
+ * <p>A hot object may never fall idle, so a write does not hold its monitor until the primary has answered. The record
+ * then has no stamp to depend on yet. So a thread waits for the stamp before it takes what it has seen out of the
+ * object, and before it runs in one that is exposed.
+ *
+ * <p>A loan ends when the object goes home, or once its borrower's eviction is stable. It outlives the primary:
+ *
+ * <ol>
+ *   <li>The borrower sees the shard's generation rise, and names the shard in its report to the barrier. So every view
+ *       in which the shard is served again shows that it has unclaimed loans, and no object of it is opened.
+ *   <li>The borrower sends the new primary a claim, which lists the objects. Its writes wait until that is taken, and
+ *       are then sent again; each carries a whole value, so a repeat is harmless.
+ *   <li>The borrower takes the shard out of its report.
+ * </ol>
+ *
+ * If the shard's history is in doubt, the borrower instead fails the object's threads before it reports.
+ */
+public final class Loans {
+    /** Writes, or a return, that the primary has not yet taken. */
+    private static final class Request extends LoanedWrite {
+        private final long number;
+        private final boolean giveBack;
+        private int generation;
+
+        /** Null deletes the object. */
+        private @Nullable History value;
+
+        /** Who has it now; 0 if it must be sent. */
+        private long sentTo;
+
+        /** The object's later writes. They wait their turn, so that a repeat never overtakes them. */
+        private @Nullable Request next;
+
+        private Request(long number, ResidentObject resident, boolean giveBack, long madeNanos) {
+            super(resident, madeNanos);
+            this.number = number;
+            this.giveBack = giveBack;
+        }
+    }
+
+    /** A claim that no primary has taken yet. None can before {@code fence} is stable. */
+    private static final class Claim {
+        private final int generation;
+        private final long fence;
+        private long sentTo;
+
+        private Claim(int generation, long fence) {
+            this.generation = generation;
+            this.fence = fence;
+        }
+    }
+
+    private record Loan(int shard, int generation, long borrower, int term) {}
+
+    private final LocalMember local;
+    private final ResidentObjects residents;
+    private final Causality causality;
+    private final ShardWriter writer;
+    private final Runnable reportToBarrier;
+    private final Map<Ref, Loan> lent = new HashMap<>();
+    private final Map<Long, Request> requests = new LinkedHashMap<>();
+    private final Map<Integer, Claim> claims = new TreeMap<>();
+    /** Evicted borrowers, with the fence epoch that covers each. */
+    private final Map<Long, Long> goneAt = new HashMap<>();
+
+    private long lastRequest;
+    private boolean retryDue;
+
+    public Loans(
+            LocalMember local,
+            ResidentObjects residents,
+            Causality causality,
+            ShardWriter writer,
+            Runnable reportToBarrier) {
+        this.local = local;
+        this.residents = residents;
+        this.causality = causality;
+        this.writer = writer;
+        this.reportToBarrier = reportToBarrier;
+    }
+
+    /** Who has an object of a shard that this node serves, or 0 if it is not on loan. */
+    public long borrower(Ref ref) {
+        Loan loan = lent.isEmpty() ? null : lent.get(ref);
+        return loan == null ? 0 : loan.borrower;
+    }
+
+    /** The note for the next primary: every object of the shard that is in use, here or on an earlier primary. */
+    public byte[] handOver(int shard) {
+        residents.handOver(shard);
+        Out note = borrowed(shard);
+        lent.forEach((ref, loan) -> {
+            if (loan.shard == shard) {
+                ref.write(note);
+                note.varint(loan.borrower).varint(loan.term);
+            }
+        });
+        lent.values().removeIf(loan -> loan.shard == shard);
+        return note.toBytes();
+    }
+
+    private Out borrowed(int shard) {
+        Out note = new Out();
+        for (ResidentObject resident : residents.of(shard)) {
+            if (resident.isBorrowed()) {
+                resident.ref.write(note);
+                note.varint(local.self).varint(resident.term);
+            }
+        }
+        return note;
+    }
+
+    public void serving(int shard, byte @Nullable [] note) {
+        lend(shard, note == null ? Reply.EMPTY : note);
+        viewChanged();
+    }
+
+    private void lend(int shard, byte[] note) {
+        for (In in = new In(note); in.remaining() > 0; ) {
+            lent.put(Ref.read(in), new Loan(shard, generation(shard), in.varint(), in.count()));
+        }
+    }
+
+    /** The shard's generation has risen, and this node keeps objects of it. */
+    public void reclaim(int shard) {
+        claims.put(shard, new Claim(generation(shard), local.view().fenceEpoch()));
+    }
+
+    /** The shards to name to the barrier. */
+    public List<Long> unclaimed() {
+        return claims.keySet().stream().map(Integer::longValue).toList();
+    }
+
+    private void send(int shard, Claim claim) {
+        long primary = local.view().shards().primary(shard);
+        if (claim.sentTo == 0 && !local.isGone(primary) && local.view().stableEpoch() >= claim.fence) {
+            claim.sentTo = primary;
+            local.send(
+                    primary,
+                    new LoanClaim(shard, claim.generation, borrowed(shard).toBytes()));
+        }
+    }
+
+    public void claimed(long from, LoanClaim claim) {
+        boolean taken = local.serves(claim.shard()) && claim.generation() == generation(claim.shard());
+        if (taken) {
+            lend(claim.shard(), claim.note());
+        }
+        local.send(from, new LoanClaimed(claim.shard(), claim.generation(), taken));
+    }
+
+    public void answered(LoanClaimed answer) {
+        Claim claim = claims.get(answer.shard());
+        if (claim == null || claim.generation != answer.generation()) {
+            return;
+        }
+        if (answer.taken()) {
+            claims.remove(answer.shard());
+            reportToBarrier.run();
+        }
+        claim.sentTo = 0;
+        retrySoon();
+    }
+
+    /** Sends the object's value to the primary, together with any other writes that come before its turn. */
+    public void write(ResidentObject resident) {
+        Request last = (Request) resident.unstamped();
+        if (last != null && last.sentTo == 0) {
+            last.value = resident.history();
+            return;
+        }
+        Request request = new Request(++lastRequest, resident, false, local.loop.nanoTime());
+        request.value = resident.history();
+        resident.setUnstamped(request);
+        residents.use(resident);
+        if (last == null) {
+            post(request);
+        } else {
+            last.next = request;
+        }
+    }
+
+    /** Comes before the segment takes what it has seen out of an object that it uses. Call without the lock. */
+    public void awaitStamp(ThreadSegment segment, ResidentObject resident) {
+        if (!resident.isBorrowed() || segment.death() != null) {
+            return;
+        }
+        LoanedWrite request;
+        try (var _ = local.loop.lock()) {
+            request = resident.unstamped();
+            segment.dependOn(resident.deps());
+        }
+        segment.block(() -> {
+            if (resident.isDiscarded()) {
+                segment.kill("the service of " + resident.ref + " was broken off as it left");
+            }
+            segment.checkAlive();
+            if (request != null && request.isStamped(segment)) {
+                segment.dependOn(Deps.of(resident.shard, request.stamp()));
+            }
+            return request == null || request.stamp() != 0;
+        });
+    }
+
+    public void giveBack(ResidentObject resident) {
+        post(new Request(++lastRequest, resident, true, local.loop.nanoTime()));
+    }
+
+    private void post(Request request) {
+        request.generation = generation(request.resident.shard);
+        requests.put(request.number, request);
+        send(request);
+    }
+
+    private void send(Request request) {
+        ResidentObject resident = request.resident;
+        long primary = local.view().shards().primary(resident.shard);
+        if (request.sentTo == 0 && !local.isGone(primary) && !claims.containsKey(resident.shard)) {
+            request.sentTo = primary;
+            byte[] value = request.value == null ? null : request.value.encode();
+            local.send(primary, new LoanWrite(request.number, resident.ref, resident.term, request.giveBack, value));
+        }
+    }
+
+    public void written(long from, LoanWrite write) {
+        int shard = write.ref().shard(local.view().shards().count());
+        long stamp = 0;
+        if (local.serves(shard)) {
+            Loan loan = lent.get(write.ref());
+            boolean current = loan != null && loan.borrower == from && loan.term == write.term();
+            if (write.giveBack()) {
+                stamp = 1;
+                if (current) {
+                    lent.remove(write.ref());
+                    local.wakeStalled();
+                }
+            } else if (current && writer.takesWrites(shard)) {
+                stamp = writer.write(shard, write.ref(), write.value());
+            }
+        }
+        local.send(from, new LoanWritten(write.request(), stamp));
+    }
+
+    public void answered(LoanWritten answer) {
+        Request request = requests.get(answer.request());
+        if (request == null) {
+            return;
+        }
+        if (answer.stamp() == 0) {
+            request.sentTo = 0;
+            retrySoon();
+            return;
+        }
+        requests.remove(answer.request());
+        request.stamped(answer.stamp());
+        if (request.giveBack) {
+            return;
+        }
+        ResidentObject resident = request.resident;
+        causality.saw(resident, request.stamp());
+        request.wakeWaiters();
+        if (request.next == null) {
+            resident.setUnstamped(null);
+        } else {
+            post(request.next);
+        }
+        residents.leave(resident);
+    }
+
+    private void retrySoon() {
+        if (!retryDue) {
+            retryDue = true;
+            local.loop.schedule(2 * Limits.MILLI, () -> {
+                retryDue = false;
+                retry();
+            });
+        }
+    }
+
+    public void retry() {
+        claims.forEach(this::send);
+        requests.values().forEach(this::send);
+    }
+
+    public void viewChanged() {
+        View view = local.view();
+        for (Loan loan : lent.values()) {
+            if (local.isGone(loan.borrower)) {
+                goneAt.putIfAbsent(loan.borrower, view.fenceEpoch());
+            }
+        }
+        // A stuck thread may hold the monitor of an object that was lost with its borrower.
+        long fenced = view.stuck().stream().anyMatch(View.Stuck::hasUnknownMonitors) ? 0 : view.stableEpoch();
+        lent.values()
+                .removeIf(loan -> loan.generation != generation(loan.shard)
+                        || fenced >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE));
+        goneAt.values().removeIf(epoch -> fenced >= epoch);
+        claims.replaceAll((shard, claim) ->
+                claim.generation == generation(shard) ? claim : new Claim(generation(shard), view.fenceEpoch()));
+        for (Claim claim : claims.values()) {
+            if (local.isGone(claim.sentTo)) {
+                claim.sentTo = 0;
+            }
+        }
+        requests.values()
+                .removeIf(request -> request.generation != generation(request.resident.shard)
+                        && view.shards().doubted(request.resident.shard));
+        for (Request request : requests.values()) {
+            request.generation = generation(request.resident.shard);
+            if (local.isGone(request.sentTo)) {
+                request.sentTo = 0;
+            }
+        }
+        retry();
+    }
+
+    /** Whether any object is away from the primary of its shard, as far as this node is concerned. */
+    public boolean isBorrowing() {
+        return !requests.isEmpty()
+                || !claims.isEmpty()
+                || residents.all().stream().anyMatch(resident -> resident.isBorrowed());
+    }
+
+    private int generation(int shard) {
+        return local.view().shards().generation(shard);
+    }
+}

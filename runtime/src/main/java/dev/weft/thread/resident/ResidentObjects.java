@@ -1,0 +1,201 @@
+package dev.weft.thread.resident;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.change.History;
+import dev.weft.thread.state.IdleObjects;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's objects that are in the heap. A small idle object is dropped, since loading it again costs less than
+ * having the collector keep it; one that is hot or costly to load, or that code may still refer to, stays for a while.
+ */
+public final class ResidentObjects {
+    private static final int COSTLY_BYTES = 1024;
+
+    /** What an idle object is taken to cost besides its state. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    /** Counted in saved bytes; a body takes several times that. */
+    private final long idleLimitBytes = Runtime.getRuntime().maxMemory() / 16;
+
+    private final LocalMember local;
+    private final Application app;
+    private final SaveTracker saveTracker;
+    private final Causality causality;
+    private final Consumer<ResidentObject> giveBack;
+    private final Map<Ref, ResidentObject> table = new HashMap<>();
+
+    /** How many objects of each shard the table has. A call to another node then needs no look in it. */
+    private int[] counts = {};
+
+    private final IdleObjects idle = new IdleObjects();
+
+    /** @param giveBack returns a borrowed object that has fallen idle to its primary */
+    public ResidentObjects(
+            LocalMember local,
+            Application app,
+            SaveTracker saveTracker,
+            Causality causality,
+            Consumer<ResidentObject> giveBack) {
+        this.local = local;
+        this.app = app;
+        this.saveTracker = saveTracker;
+        this.causality = causality;
+        this.giveBack = giveBack;
+    }
+
+    public @Nullable ResidentObject get(Ref ref) {
+        return table.get(ref);
+    }
+
+    public @Nullable ResidentObject get(int shard, Ref ref) {
+        return shard < counts.length && counts[shard] > 0 ? table.get(ref) : null;
+    }
+
+    public Collection<ResidentObject> all() {
+        return table.values();
+    }
+
+    public ResidentObject open(Ref ref, int shard) {
+        byte[] stored = local.shards().read(shard, ref);
+        History history = stored == null ? null : History.decode(stored, saveTracker.unsaved);
+        ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), history);
+        causality.opened(resident);
+        if (shard >= counts.length) {
+            counts = Arrays.copyOf(counts, local.view().shards().count());
+        }
+        table.put(ref, resident);
+        counts[shard]++;
+        return resident;
+    }
+
+    public void use(ResidentObject resident) {
+        if (resident.addUser()) {
+            idle.remove(resident);
+        }
+    }
+
+    public void leave(ResidentObject resident) {
+        if (!resident.removeUser()) {
+            return;
+        }
+        if (resident.isBorrowed() || resident.isDiscarded() || resident.body() == null || resident.history() == null) {
+            leaveForGood(resident);
+        } else if (!resident.mustStay()) {
+            keepOrDrop(resident, resident.history().state().length);
+        }
+    }
+
+    /** The segment leaves a frame while it holds an application lock, which may be in that object. */
+    public void pin(ThreadSegment segment, ResidentObject resident) {
+        if (segment.ownLocks().pin(resident)) {
+            use(resident);
+        }
+    }
+
+    /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
+    public void unpinAll(ThreadSegment segment) {
+        for (ResidentObject resident : segment.locks().takePinned()) {
+            if (segment.locks().held() > 0) {
+                discard(resident, "thread " + segment.id + " ended holding a lock inside " + resident.ref);
+                if (resident.body() != null) {
+                    app.abandon(resident.body(), segment.id);
+                }
+            }
+            leave(resident);
+        }
+        if (segment.locks().held() != 0) {
+            segment.ownLocks().clear();
+        }
+    }
+
+    private void leaveForGood(ResidentObject resident) {
+        boolean keptOthersOut = resident.isDiscarded();
+        if (drop(resident) && resident.isBorrowed()) {
+            giveBack.accept(resident);
+        }
+        if (keptOthersOut) {
+            local.wakeStalled();
+        }
+    }
+
+    private void keepOrDrop(ResidentObject resident, int bytes) {
+        if (bytes < COSTLY_BYTES
+                && !resident.isExposed()
+                && !resident.isCostlyToLoad()
+                && !causality.isHot(resident.shard, resident.ref)) {
+            drop(resident);
+            return;
+        }
+        idle.add(resident, bytes + OVERHEAD_BYTES);
+        while (idle.bytes() > idleLimitBytes && idle.oldest() != resident) {
+            drop(idle.oldest());
+        }
+    }
+
+    /** Drops the shard's idle objects, and keeps those in use on loan. */
+    void handOver(int shard) {
+        for (ResidentObject resident : of(shard)) {
+            keepOnLoan(resident);
+        }
+    }
+
+    List<ResidentObject> of(int shard) {
+        return table.values().stream()
+                .filter(resident -> resident.shard == shard)
+                .toList();
+    }
+
+    /** Returns false if the object was idle, and is dropped instead. */
+    public boolean keepOnLoan(ResidentObject resident) {
+        if (resident.users() == 0) {
+            drop(resident);
+            return false;
+        }
+        resident.borrow();
+        return true;
+    }
+
+    /** Lets the object be opened afresh, though this instance may still be in use. */
+    public void forget(ResidentObject resident) {
+        remove(resident);
+    }
+
+    /**
+     * Gives up an object that can no longer be trusted, and fails whoever is in it. It keeps newcomers out until its
+     * last user is fenced.
+     */
+    public void discard(ResidentObject resident, String reason) {
+        if (!resident.isDiscarded()) {
+            resident.discard();
+            if (resident.users() == 0) {
+                leaveForGood(resident);
+            }
+            resident.occupants().forEach(segment -> segment.kill(reason));
+        }
+    }
+
+    private boolean drop(ResidentObject resident) {
+        idle.remove(resident);
+        resident.discard();
+        return remove(resident);
+    }
+
+    private boolean remove(ResidentObject resident) {
+        boolean removed = table.remove(resident.ref, resident);
+        counts[resident.shard] -= removed ? 1 : 0;
+        return removed;
+    }
+}

@@ -1,0 +1,217 @@
+package dev.weft.thread.save;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.change.ChangeLog;
+import dev.weft.thread.change.SharedHold;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns who changes what while a holder and calls without the monitor are in one object. A frame with a {@link
+ * ChangeLog} is <em>watched</em>, and its thread is armed in the {@link WriteBarrier}.
+ *
+ * <p>A call is watched while it runs beside a holder, from its first mark on. The holder is watched from just before
+ * such a call first changes the state until that is saved; what it had changed until then is found by comparing.
+ * Whoever is not watched counts as having changed all that it has marked, so a watch only ever spares a whole save.
+ */
+public final class ChangeWatcher implements Frame.Observer {
+    private static final int LARGE_BYTES = 64 * 1024;
+
+    private final Loop loop;
+    private final Application app;
+
+    public ChangeWatcher(Loop loop, Application app) {
+        this.loop = loop;
+        this.app = app;
+    }
+
+    /** For the thread of a call that has no marks yet. */
+    @Override
+    public void beginBesideHolder(Frame frame) {
+        try (var _ = loop.lock()) {
+            if (frame.isBesideHolder()) {
+                frame.watch();
+            }
+        }
+    }
+
+    @Override
+    public void changing(Frame frame, @Nullable Object target) {
+        if (frame.segment.snapshots() > 0) {
+            return; // the code runs for a save or an undoing
+        }
+        ChangeLog log = logOf(frame);
+        if (target != null && log != null && log == frame.log() && !log.has(target)) {
+            beforeFirstChange(frame, log, target);
+        }
+        // A snapshot empties the log, so the report must come after the last one that precedes the change.
+        do {
+            log = logOf(frame);
+            if (log != null) {
+                log.add(target);
+            }
+        } while (frame.segment.keepOut());
+        if (frame.isUndone() && (target == null || app.isPart(frame.body(), target))) {
+            throw Objects.requireNonNull(frame.group()).refusal();
+        }
+    }
+
+    @Override
+    public void assigning(Frame frame, long field, @Nullable Object value) {
+        if (field < 0) {
+            assigningUnseen(frame, field); // the last bit stands for many fields
+        } else {
+            assign(frame, field, value, true);
+        }
+    }
+
+    @Override
+    public void assigningUnseen(Frame frame, long fields) {
+        assign(frame, fields, null, false);
+    }
+
+    private void assign(Frame frame, long fields, @Nullable Object value, boolean seen) {
+        if (frame.segment.snapshots() > 0) {
+            return;
+        }
+        ChangeLog log = logOf(frame);
+        if (log != null
+                && log == frame.log()
+                && (!app.isPlain(value) || (fields & frame.read & held(frame.resident)) != 0)) {
+            watchHolder(frame, frame.touched() | fields);
+        }
+        do {
+            log = logOf(frame);
+            SharedHold hold =
+                    frame.isInHold() ? null : log == null ? frame.resident.sharedHold() : holdOf(frame.resident);
+            if (hold != null && seen) {
+                hold.remember(fields, value);
+            } else if (hold != null) {
+                hold.forget(fields);
+            }
+            if (log != null) {
+                log.assign(fields);
+            }
+        } while (frame.segment.keepOut());
+        if (frame.isUndone()) {
+            throw Objects.requireNonNull(frame.group()).refusal();
+        }
+    }
+
+    /** Where the frame's changes go, if anywhere. A watch that is no longer needed ends here. */
+    private @Nullable ChangeLog logOf(Frame frame) {
+        if (frame.log() == null) {
+            return null;
+        }
+        ChangeLog log = neededLog(frame);
+        if (log != null || frame.isUndone()) {
+            return log;
+        }
+        try (var _ = loop.lock()) {
+            log = neededLog(frame);
+            if (log == null) {
+                frame.unwatch();
+            }
+            return log;
+        }
+    }
+
+    private static @Nullable ChangeLog neededLog(Frame frame) {
+        SharedHold hold = frame.resident.sharedHold();
+        return frame.isInHold()
+                ? (hold == null ? null : hold.log())
+                : frame.resident.holder() == null ? null : frame.log();
+    }
+
+    /** A call is about to change the object for the first time. */
+    private void beforeFirstChange(Frame frame, ChangeLog log, Object target) {
+        byte[] state = frame.resident.state();
+        if (state == null) {
+            return;
+        }
+        if (app.wasPart(frame.body(), state, target)) {
+            watchHolder(frame, frame.touched());
+            log.foundPart(0);
+        } else if (app.isConcurrent(target) && (frame.touched() & held(frame.resident)) != 0) {
+            // The holder may have made it, and may empty and drop it before the call saves. A lock would rule that out.
+            long fields = app.compare(frame.body(), state).fieldsWith(List.of(target), 0, 0);
+            if (fields != 0) {
+                log.foundPart(fields);
+            }
+        }
+    }
+
+    private static boolean isKnown(@Nullable SharedHold hold, long fields) {
+        return hold != null && hold.log() != null && (hold.uncompared() & fields) == 0;
+    }
+
+    private long held(ResidentObject resident) {
+        try (var _ = loop.lock()) {
+            return resident.unreleased();
+        }
+    }
+
+    private @Nullable SharedHold holdOf(ResidentObject resident) {
+        try (var _ = loop.lock()) {
+            return resident.shareHold();
+        }
+    }
+
+    /**
+     * For a call that is about to change some of these fields. If this is skipped or fails, the holder's marks count.
+     */
+    private void watchHolder(Frame frame, long fields) {
+        ThreadSegment segment = frame.segment;
+        ResidentObject resident = frame.resident;
+        SharedHold hold = holdOf(resident);
+        if (hold == null || isKnown(hold, fields) || segment.death() != null || !resident.maySave(frame)) {
+            return;
+        }
+        try {
+            segment.await(() -> Snapshots.claim(segment, resident));
+            try {
+                Snapshots.freeze(segment, resident);
+                if (hold == resident.sharedHold() && !ContainerUpdates.anyLocksItsContainer(resident)) {
+                    compareAndWatch(frame, hold, fields);
+                }
+            } finally {
+                Snapshots.finish(resident);
+            }
+        } catch (ThreadFailedError e) {
+            Objects.requireNonNull(segment.death()).postponeError(); // a store is no place to throw; its next poll is
+        }
+    }
+
+    /** In a large state it compares only those fields, so one that shares a part with them stays the holder's. */
+    private void compareAndWatch(Frame frame, SharedHold hold, long fields) {
+        ResidentObject resident = frame.resident;
+        byte[] state = Objects.requireNonNull(resident.state());
+        long unknown = (hold.log() == null ? held(resident) : hold.uncompared()) & ~hold.changed();
+        long compared = state.length < LARGE_BYTES ? unknown : unknown & fields;
+        if (compared != 0) {
+            hold.addChanged(app.compare(frame.body(), state).differing(compared));
+        }
+        hold.setUncompared(unknown & ~compared);
+        try (var _ = loop.lock()) {
+            hold.startLog();
+            List<Frame> frames = resident.frames.unsettled();
+            Frame holders = resident.holder() == null ? null : resident.holder().frame();
+            if (holders != null && holders.resident == resident) {
+                frames.add(holders); // it may be waiting in the runtime
+            }
+            for (Frame other : frames) {
+                if (other.isInHold() && other == other.segment.frame() && !other.isPaused()) {
+                    other.watch();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package dev.weft.thread.save;
+
+import dev.weft.RefusedError;
+import dev.weft.model.StateDiff;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.ContainerUpdate;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+
+/**
+ * Keeps snapshots away from containers that the JDK is in the middle of updating. A thread can stop there only in a
+ * callback, such as the comparator of a sort, so the weaver brackets the calls that have one.
+ */
+public final class ContainerUpdates {
+    /** A snapshot has found this frame in its way, and must be tried again later. */
+    static final class Midway extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final transient Frame frame;
+
+        Midway(Frame frame) {
+            super(null, null, false, false);
+            this.frame = frame;
+        }
+    }
+
+    private final LocalMember local;
+    private final Application app;
+    private final ResidentObjects residents;
+
+    public ContainerUpdates(LocalMember local, Application app, ResidentObjects residents) {
+        this.local = local;
+        this.app = app;
+        this.residents = residents;
+    }
+
+    /** The frames that are in an update. For the saver, while the object is frozen. */
+    static List<Frame> of(ResidentObject resident) {
+        ThreadSegment saver = resident.saver();
+        ThreadSegment first = resident.frames.active();
+        if (saver == null
+                || (resident.frames.pausedInUpdates() == 0
+                        && (first == null || (first == saver && saver.nextActive() == null))
+                        && (saver.frame() == null || saver.frame().update() == null))) {
+            return List.of();
+        }
+        List<Frame> frames;
+        try (var _ = saver.local.loop.lock()) {
+            frames = resident.frames.unsettled();
+        }
+        frames.removeIf(frame -> frame.update() == null);
+        return frames;
+    }
+
+    /** Whether even a look at the state might wait for a lock that a stopped thread has. */
+    static boolean anyLocksItsContainer(ResidentObject resident) {
+        return of(resident).stream().anyMatch(ContainerUpdates::locksItsContainer);
+    }
+
+    private static boolean locksItsContainer(Frame frame) {
+        return frame.segment != frame.resident.saver()
+                && containers(frame, false).stream().anyMatch(BlockingQueue.class::isInstance);
+    }
+
+    /** Whether the frame must put off its own saves. */
+    static boolean isMidway(Frame frame) {
+        return frame.update() != null && !containers(frame, true).isEmpty();
+    }
+
+    /** Comes before any look at the live state. */
+    static void requireReadable(ResidentObject resident) {
+        for (Frame frame : of(resident)) {
+            if (locksItsContainer(frame)) {
+                throw inTheWay(frame);
+            }
+        }
+    }
+
+    /** Comes before these fields are saved. */
+    static void requireWhole(ResidentObject resident, StateDiff diff, long fields) {
+        for (Frame frame : of(resident)) {
+            if ((diff.fieldsWith(containers(frame, true), 0, frame.touched()) & fields) != 0) {
+                throw inTheWay(frame);
+            }
+        }
+    }
+
+    private static RuntimeException inTheWay(Frame frame) {
+        if (needs(frame, Objects.requireNonNull(frame.resident.saver()))) {
+            throw new RefusedError(
+                    "cannot save " + frame.resident.ref + ": one of its collections is in the middle of an"
+                            + " update, such as a sort, whose callback takes the monitor. Make the method that updates it"
+                            + " synchronized.");
+        }
+        return new Midway(frame);
+    }
+
+    /** The containers that the frame is updating, or only those that may be torn. */
+    static List<Object> containers(Frame frame, boolean torn) {
+        List<Object> containers = new ArrayList<>();
+        for (ContainerUpdate update = frame.update(); update != null; update = update.outer()) {
+            if (update.tears() || !torn) {
+                containers.add(update.container());
+            }
+        }
+        return containers;
+    }
+
+    /** Waits until the frame has gone on, or cannot. */
+    static void await(ThreadSegment saver, Frame frame) {
+        ContainerUpdate update = frame.update();
+        if (update != null) {
+            frame.markUpdateAwaited();
+            WriteBarrier.fenceAllThreads(); // the frame ends its update with no fence
+            saver.await(() -> update != frame.update() || needs(frame, saver) || frame.resident.sleep(saver));
+        }
+    }
+
+    private static boolean needs(Frame frame, ThreadSegment saver) {
+        ResidentObject awaited = frame.segment.monitors.awaited();
+        return frame.segment == saver || (awaited != null && awaited.holder() == saver);
+    }
+
+    /** A dead thread's error has ended an update midway. Outside a hold, no undoing would come before the next save. */
+    public void brokenOff(Frame frame, ContainerUpdate update) {
+        byte[] state = frame.resident.state();
+        if (update.tears()
+                && !frame.isInHold()
+                && state != null
+                && app.wasPart(frame.body(), state, update.container())) {
+            try (var _ = local.loop.lock()) {
+                residents.discard(
+                        frame.resident, "a thread failed in the middle of an update in " + frame.resident.ref);
+            }
+        }
+    }
+}

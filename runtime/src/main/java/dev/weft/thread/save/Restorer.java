@@ -1,0 +1,228 @@
+package dev.weft.thread.save;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Takes fields of an object back to its last save. A thread fails if it may have an unsaved change in one of them, and
+ * its other changes go too. So does one that may still refer to a part that is replaced. A living holder's fields stay.
+ *
+ * <p>The <em>saver</em> is the one thread that may read or replace the whole state for the moment; see
+ * {@link Snapshots}. An <em>undoer</em> is a thread of the runtime's that becomes the saver in place of a dead one.
+ */
+public final class Restorer {
+    /** A relayed call that comes later than this many other such holds counts as an ordinary one. */
+    private static final int MOST_REMEMBERED = 10_000;
+
+    private record Hold(Ref ref, long token) {}
+
+    /** The undone holds that had a fencing token, by which a task's call may yet name them. Under the lock. */
+    private final LinkedHashSet<Hold> voided = new LinkedHashSet<>();
+
+    private final LocalMember local;
+    private final Application app;
+    private final ResidentObjects residents;
+
+    public Restorer(LocalMember local, Application app, ResidentObjects residents) {
+        this.local = local;
+        this.app = app;
+        this.residents = residents;
+    }
+
+    /**
+     * For a thread of the runtime's own. The action runs first, under the lock, with no save under way. The fields are
+     * asked for once no other thread runs in the object. If the undoer has the monitor, they are those of that hold.
+     */
+    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields, Runnable first) {
+        undoer.await(() -> {
+            if (resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident)) {
+                first.run();
+                return true;
+            }
+            return false;
+        });
+        try {
+            if (resident.holder() == undoer) {
+                undoHold(undoer, resident);
+            } else {
+                restore(undoer, resident, changes -> changes.diff.sharing(fields.getAsLong()));
+            }
+        } finally {
+            Snapshots.finish(resident);
+        }
+    }
+
+    /** For the holder or the constructor's thread, which is the object's saver and is spared. */
+    void undoHold(ThreadSegment saver, ResidentObject resident) {
+        try (var _ = local.loop.lock()) {
+            resident.beginUndoingHold(saver);
+            voiding(resident);
+        }
+        restore(saver, resident, UnsavedChanges::ofHolder);
+        try (var _ = local.loop.lock()) {
+            stopTasks(resident);
+            if (resident.holder() == saver) {
+                resident.holdUndone();
+            }
+        }
+    }
+
+    /** Under the lock: the object's hold will not be released. */
+    public void voiding(ResidentObject resident) {
+        if (resident.token() != 0
+                && voided.add(new Hold(resident.ref, resident.token()))
+                && voided.size() > MOST_REMEMBERED) {
+            voided.removeFirst();
+        }
+    }
+
+    public boolean wasUndone(ResidentObject resident, long token) {
+        return voided.contains(new Hold(resident.ref, token));
+    }
+
+    /** For a call whose save was refused. It is the object's saver, and is spared. */
+    void undoCall(Frame frame) {
+        restore(
+                frame.segment,
+                frame.resident,
+                changes -> changes.diff.sharing(changes.of(frame).all()));
+    }
+
+    private void restore(ThreadSegment saver, ResidentObject resident, ToLongFunction<UnsavedChanges> fields) {
+        Object body = resident.body();
+        byte[] state = resident.state();
+        if (body == null || state == null) {
+            return;
+        }
+        try {
+            while (!tryToRestore(saver, resident, body, state, fields)) {
+                Snapshots.thaw(resident);
+                saver.pause(Limits.MILLI);
+            }
+        } catch (RuntimeException | Error e) {
+            try (var _ = local.loop.lock()) {
+                residents.discard(resident, "the saved state of " + resident.ref + " could not be put back: " + e);
+            }
+        }
+    }
+
+    /** False if threads that it has failed must first leave their updates. */
+    private boolean tryToRestore(
+            ThreadSegment saver,
+            ResidentObject resident,
+            Object body,
+            byte[] state,
+            ToLongFunction<UnsavedChanges> fields) {
+        Snapshots.freeze(saver, resident);
+        if (ContainerUpdates.anyLocksItsContainer(resident)) {
+            return !failAll(saver, ContainerUpdates.of(resident));
+        }
+        UnsavedChanges changes = new UnsavedChanges(resident, app.compare(body, state));
+        boolean holdGoes = resident.holder() == saver;
+        long kept = holdGoes || resident.holder() == null || resident.holder().death() != null ? 0 : changes.ofHolder();
+        List<Frame> losers = new ArrayList<>();
+        long undone = withLosers(saver, changes, fields.applyAsLong(changes) & ~kept, kept, losers);
+        List<Frame> updaters = ContainerUpdates.of(resident).stream()
+                .filter(frame ->
+                        (changes.diff.fieldsWith(ContainerUpdates.containers(frame, false), 0, Frame.ALL_FIELDS)
+                                        & undone)
+                                != 0)
+                .toList();
+        failAll(saver, losers);
+        if (failAll(saver, updaters)) {
+            return false;
+        }
+        if (holdGoes) {
+            try (var _ = local.loop.lock()) {
+                stopTasks(resident);
+            }
+        }
+        if (app.hasCaches(body) && changes.diff.differing(undone) != 0) {
+            giveUp(resident, saver);
+            return true;
+        }
+        long replaced = app.restore(body, state, ~undone);
+        try (var _ = local.loop.lock()) {
+            failAll(
+                    saver,
+                    resident.frames.all().stream()
+                            .filter(frame -> ((frame.touched() | frame.glanced) & replaced) != 0)
+                            .toList());
+        }
+        return true;
+    }
+
+    /** Adds the calls that have a change in those fields to the list, and returns the fields with their other ones. */
+    private static long withLosers(
+            ThreadSegment saver, UnsavedChanges changes, long fields, long kept, List<Frame> losers) {
+        List<Frame> calls = changes.calls().stream()
+                .filter(frame -> frame.segment != saver && frame.segment.death() == null)
+                .toList();
+        long[] unsaved = calls.stream()
+                .mapToLong(frame -> changes.diff.sharing(changes.of(frame).all() | changes.underWay(frame)))
+                .toArray();
+        long undone = fields;
+        for (int i = 0; i < unsaved.length; i++) {
+            if ((unsaved[i] & undone) != 0) {
+                losers.add(calls.get(i));
+                undone |= unsaved[i] & ~kept;
+                unsaved[i] = 0;
+                i = -1;
+            }
+        }
+        return undone;
+    }
+
+    /** Returns whether any of the frames is another thread's. */
+    private boolean failAll(ThreadSegment saver, List<Frame> frames) {
+        boolean any = false;
+        try (var _ = local.loop.lock()) {
+            for (Frame frame : frames) {
+                if (frame.segment != saver) {
+                    any = true;
+                    frame.segment.kill("it was inside " + frame.resident.ref + " when writes there were undone");
+                }
+            }
+        }
+        return any;
+    }
+
+    /** Under the lock. A task that runs on meets the write barrier, which refuses its changes. */
+    private void stopTasks(ResidentObject resident) {
+        TaskGroup group = resident.tasks();
+        if (group != null) {
+            TaskGroup.end(resident, TaskGroup.State.UNDONE);
+            for (Frame frame : resident.frames.all()) {
+                if (frame.group() == group) {
+                    frame.watch();
+                    frame.segment.kill("it was a task of a hold of " + resident.ref + " that was undone");
+                }
+            }
+        }
+    }
+
+    /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
+    private void giveUp(ResidentObject resident, ThreadSegment saver) {
+        try (var _ = local.loop.lock()) {
+            resident.discard();
+            for (ThreadSegment occupant : resident.occupants()) {
+                if (occupant != saver) {
+                    occupant.kill("writes to " + resident.ref + " were undone, and its transient fields start again");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,300 @@
+package dev.weft.thread.save;
+
+import dev.weft.model.StateEdit;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.change.History;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.Bytes;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a snapshot of an object's state and writes it to the log. A method here returns once the record is on its way;
+ * {@link Causality} waits for it. The rule is in {@code docs/internals/unlocked-writes.md}.
+ */
+public final class Saves {
+
+    /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
+    private static final int LARGE_BYTES = 16 * 1024;
+
+    /** One kind of save. Both methods run on the object's saver. */
+    interface Kind {
+        /** The state to write. It freezes the object if it reads it. */
+        byte[] encode(ThreadSegment saver, ResidentObject resident);
+
+        /** The state cannot be saved, and the error will go on. */
+        void refused(ThreadSegment saver, ResidentObject resident);
+    }
+
+    private final LocalMember local;
+    private final Application app;
+    private final Causality causality;
+    private final ShardWriter writer;
+    private final Loans loans;
+    private final Restorer restorer;
+    private final Kind release = new Release();
+    private boolean congested;
+
+    public Saves(
+            LocalMember local,
+            Application app,
+            Causality causality,
+            ShardWriter writer,
+            Loans loans,
+            Restorer restorer) {
+        this.local = local;
+        this.app = app;
+        this.causality = causality;
+        this.writer = writer;
+        this.loans = loans;
+        this.restorer = restorer;
+    }
+
+    /** The holder leaves the monitor, or waits. */
+    public void release(ThreadSegment segment, ResidentObject resident) {
+        segment.checkAlive();
+        if ((resident.touchedBy(segment) != 0 || resident.tasks() != null) && resident.maySave(segment)) {
+            save(segment, resident, release);
+            for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+                if (frame.resident == resident) {
+                    frame.markSaved();
+                }
+            }
+        }
+    }
+
+    /** The first save, after the constructor. */
+    public void create(ThreadSegment segment, ResidentObject resident) {
+        save(segment, resident, release);
+    }
+
+    private final class Release implements Kind {
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            byte[] state = whole(saver, resident);
+            if (resident.tasks() != null) {
+                try (var _ = local.loop.lock()) {
+                    resident.frames.cover(resident.frames.unsettled());
+                    TaskGroup.end(resident, TaskGroup.State.RELEASED);
+                }
+            }
+            return state;
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {
+            restorer.undoHold(saver, resident);
+        }
+    }
+
+    /** Undoes a hold whose holder lives on. */
+    public void refuse(ThreadSegment holder, ResidentObject resident) {
+        holder.await(() -> Snapshots.claim(holder, resident));
+        try {
+            restorer.undoHold(holder, resident);
+        } finally {
+            Snapshots.finish(resident);
+        }
+    }
+
+    public boolean delete(ThreadSegment segment, ResidentObject resident) {
+        boolean existed = resident.history() != null;
+        if (existed) {
+            write(segment, resident, null);
+        }
+        if (resident.body() != null) {
+            app.deleted(resident.body());
+        }
+        try (var _ = local.loop.lock()) {
+            resident.dropBody();
+        }
+        return existed;
+    }
+
+    /**
+     * For the saver: the live state, with everybody's changes. Or else the last state, and an edit to it in the object.
+     */
+    byte[] whole(ThreadSegment saver, ResidentObject resident) {
+        Object body = Objects.requireNonNull(resident.body());
+        Snapshots.freeze(saver, resident);
+        byte[] last = resident.state();
+        boolean isMidway = last != null && !ContainerUpdates.of(resident).isEmpty();
+        if (last != null && isMidway) {
+            ContainerUpdates.requireReadable(resident);
+            ContainerUpdates.requireWhole(resident, app.compare(body, last), Frame.ALL_FIELDS);
+        }
+        resident.setEdit(last == null || isMidway ? null : app.edit(body, last));
+        byte[] state = last != null && resident.edit() != null ? last : app.save(body);
+        if (resident.frames.anyWatchedOrUnsaved()
+                || (saver.frame() != null && saver.frame().owed() != 0)) {
+            try (var _ = local.loop.lock()) {
+                resident.frames.cover(resident.frames.unsettled());
+            }
+        }
+        return state;
+    }
+
+    private void uncover(ResidentObject resident, boolean written) {
+        try (var _ = local.loop.lock()) {
+            resident.frames.uncover(written);
+        }
+    }
+
+    void save(ThreadSegment segment, ResidentObject resident, Kind kind) {
+        while (true) {
+            try {
+                saveOnce(segment, resident, kind);
+                return;
+            } catch (ContainerUpdates.Midway midway) {
+                ContainerUpdates.await(segment, midway.frame);
+            }
+        }
+    }
+
+    private void saveOnce(ThreadSegment segment, ResidentObject resident, Kind kind) {
+        segment.await(() -> Snapshots.claim(segment, resident));
+        boolean written = false;
+        try {
+            byte[] state = encode(segment, resident, kind);
+            Snapshots.thaw(resident);
+            StateEdit edit = resident.edit();
+            if (edit != null && edit.isEmpty()) {
+                edit.apply(true);
+            } else if (edit != null || !Arrays.equals(state, resident.state())) {
+                write(segment, resident, state);
+            }
+            written = true;
+            if (kind == release && resident.holder() == segment) {
+                resident.holdSaved(); // before the next saver looks, or it would leave these fields to this release
+            }
+        } finally {
+            resident.setEdit(null);
+            if (resident.frames.isCovering()) {
+                uncover(resident, written);
+            }
+            Snapshots.finish(resident);
+        }
+    }
+
+    private static byte[] encode(ThreadSegment segment, ResidentObject resident, Kind kind) {
+        try {
+            return kind.encode(segment, resident);
+        } catch (ContainerUpdates.Midway midway) {
+            throw midway;
+        } catch (RuntimeException | Error e) {
+            segment.checkAlive();
+            kind.refused(segment, resident);
+            throw e;
+        }
+    }
+
+    private void write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state) {
+        segment.inherit();
+        if (resident.mayHaveInherited()) {
+            resident.passInheritedTo(segment);
+        }
+        segment.await(new Write(segment, resident, state));
+    }
+
+    /** A step: done once the record is in the log or on its way there, saved or not. A null state deletes. */
+    private final class Write implements BooleanSupplier {
+        private final ThreadSegment segment;
+        private final ResidentObject resident;
+        private final byte @Nullable [] state;
+
+        /** A huge state's stored form if it has no versions. It is a copy, so it is made before the lock is taken. */
+        private final byte @Nullable [] stored;
+
+        private long deadline;
+
+        Write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state) {
+            this.segment = segment;
+            this.resident = resident;
+            this.state = state;
+            boolean isHuge = state != null && state.length > Bytes.HUGE && resident.edit() == null;
+            this.stored = state != null && isHuge ? History.of(state).encode() : null;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            if (!isReady()) {
+                return false;
+            }
+            if (resident.isBorrowed() || (local.serves(resident.shard) && writer.takesWrites(resident.shard))) {
+                send();
+                Causality.exchangeDepsOnExit(segment, resident);
+                return true;
+            }
+            long now = local.loop.nanoTime();
+            if (deadline == 0) {
+                deadline = (now + Limits.FAULT_TIMEOUT_NANOS) | 1;
+            } else if (now - deadline > 0) {
+                segment.kill(resident.ref + " cannot be saved: too few of its copies take writes");
+                segment.checkAlive();
+            }
+            congested = true;
+            segment.stall();
+            return false;
+        }
+
+        /** An object's existence is never undone, so making and deleting wait for their dependencies. */
+        private boolean isReady() {
+            boolean undoable = state != null
+                    && state.length < LARGE_BYTES
+                    && resident.history() != null
+                    && resident.history().state().length < LARGE_BYTES;
+            if (!causality.exchangeDeps(segment, resident)) {
+                return false;
+            }
+            if (undoable) {
+                return true;
+            }
+            boolean settled = causality.allSaved(segment);
+            resident.setDeps(segment.deps());
+            return settled;
+        }
+
+        private void send() {
+            StateEdit edit = resident.edit();
+            // With no version to undo and nothing left to depend on, nobody needs the last state's bytes any more.
+            boolean isAlone = edit != null && !resident.isBorrowed() && causality.restsOnSavedRecords(resident);
+            byte[] patch = edit != null && isAlone ? edit.patch(History.noVersions()) : null;
+            byte[] next = edit != null ? edit.apply(isAlone) : state;
+            History history = next == null ? null : isAlone ? History.of(next) : causality.nextHistory(resident, next);
+            if (edit == null && history != null && resident.history() != null && !resident.isBorrowed()) {
+                patch = history.patchFrom(resident.history());
+            }
+            resident.setHistory(history);
+            if (resident.isBorrowed()) {
+                loans.write(resident);
+            } else if (patch != null) {
+                causality.saw(resident, writer.patch(resident.shard, resident.ref, patch));
+            } else {
+                causality.saw(
+                        resident, writer.write(resident.shard, resident.ref, history == null ? null : encode(history)));
+            }
+        }
+
+        private byte[] encode(History history) {
+            return stored != null && history.versions().isEmpty() ? stored : history.encode();
+        }
+    }
+
+    public void wakeCongested() {
+        if (congested) {
+            congested = false;
+            local.wakeStalled();
+        }
+    }
+}

@@ -1,0 +1,340 @@
+package dev.weft.thread.save;
+
+import dev.weft.RefusedError;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.ChangeLog;
+import dev.weft.thread.change.SharedHold;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves what a call writes without the object's monitor: before it returns, uses another object or leaves a private
+ * lock. The rule and its argument are in {@code docs/internals/unlocked-writes.md}.
+ *
+ * <p>Invariant: when a holder begins to run, the changes that calls made before are saved, or those calls are not
+ * watched, so that their marks count.
+ */
+public final class UnlockedWrites {
+    private final LocalMember local;
+    private final Application app;
+    private final Saves saves;
+    private final Restorer restorer;
+    private final Meters meters;
+
+    public UnlockedWrites(LocalMember local, Application app, Saves saves, Restorer restorer, Meters meters) {
+        this.local = local;
+        this.app = app;
+        this.saves = saves;
+        this.restorer = restorer;
+        this.meters = meters;
+    }
+
+    /** The frame begins, or goes on after a pause or a release. */
+    public void entered(Frame frame) {
+        ResidentObject resident = frame.resident;
+        ThreadSegment holder = resident.holder();
+        if (holder == null || (frame.isInHold() ? resident.sharedHold() == null : frame.touched() == 0)) {
+            return;
+        }
+        try (var _ = local.loop.lock()) {
+            boolean exact =
+                    resident.sharedHold() != null && resident.sharedHold().log() != null;
+            if (frame.isInHold() ? exact : resident.holder() != null && !frame.isUnsaved()) {
+                frame.watch();
+            }
+        }
+    }
+
+    /** The segment has taken the monitor, and has run no code under it yet. */
+    public void holding(ThreadSegment holder, ResidentObject resident) {
+        if (mayHaveCalls(holder, resident) && hasOtherCalls(holder, resident) && resident.maySave(holder)) {
+            try {
+                saves.save(holder, resident, new BeforeHold());
+            } catch (RefusedError | RuntimeException e) {
+                // Whoever made the state unsavable may put it right, or else is refused. The calls stay unwatched.
+            }
+        }
+    }
+
+    public static boolean mayHaveCalls(ThreadSegment holder, ResidentObject resident) {
+        ThreadSegment first = resident.frames.active();
+        return resident.frames.unsavedFrames() > 0
+                || (first != null && (first != holder || holder.nextActive() != null));
+    }
+
+    private boolean hasOtherCalls(ThreadSegment holder, ResidentObject resident) {
+        try (var _ = local.loop.lock()) {
+            for (Frame frame : resident.frames.unsettled()) {
+                if (frame.segment != holder && mayHaveChanges(frame)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private static boolean mayHaveChanges(Frame frame) {
+        return frame.isUnsaved() || (!frame.isPaused() && !isClean(frame) && frame.touched() != 0);
+    }
+
+    private static boolean isClean(Frame frame) {
+        ChangeLog log = frame.log();
+        return log != null && log.isEmpty() && (frame.owed() | frame.saving()) == 0;
+    }
+
+    /** Saves the changes of the calls that are under way, so that a watch of them can begin. */
+    private final class BeforeHold implements Saves.Kind {
+        @Override
+        public byte[] encode(ThreadSegment holder, ResidentObject resident) {
+            Snapshots.freeze(holder, resident);
+            List<Frame> calls;
+            try (var _ = local.loop.lock()) {
+                calls = resident.frames.unsettled().stream()
+                        .filter(frame -> frame.segment != holder)
+                        .toList();
+            }
+            boolean changed = calls.stream().anyMatch(UnlockedWrites::mayHaveChanges);
+            byte[] state = changed ? saves.whole(holder, resident) : Objects.requireNonNull(resident.state());
+            try (var _ = local.loop.lock()) {
+                calls = calls.stream().filter(resident.frames::contains).toList();
+                resident.frames.cover(changed ? calls : List.of());
+                for (Frame frame : calls) {
+                    if (!frame.isPaused() && frame == frame.segment.frame() && frame.touched() != 0) {
+                        resident.frames.setUnsaved(frame, false);
+                        frame.watch();
+                    }
+                }
+            }
+            return state;
+        }
+
+        @Override
+        public void refused(ThreadSegment holder, ResidentObject resident) {}
+    }
+
+    /** The thread is about to use another object. That is no release, but a failure there must not undo a write. */
+    public void calling(ThreadSegment segment) {
+        Frame frame = segment.frame();
+        if (frame != null && !frame.isPaused()) {
+            pause(frame);
+        }
+    }
+
+    /** A frame with only old marks has seldom changed anything, so it leaves its save to the next holder, if any. */
+    private void pause(Frame frame) {
+        ResidentObject resident = frame.resident;
+        if (frame.log() == null
+                && frame.update() == null
+                && (resident.holder() == frame.segment || frame.touched() == 0)) {
+            frame.pause();
+            return;
+        }
+        boolean saved = frame.isInHold();
+        if (!saved && !ContainerUpdates.isMidway(frame) && (frame.fresh() != 0 || resident.holder() != null)) {
+            save(frame);
+            saved = true;
+        }
+        try (var _ = local.loop.lock()) {
+            boolean clean = frame.log() != null ? isClean(frame) : saved || frame.touched() == 0;
+            if (!frame.isUndone()) {
+                frame.unwatch();
+            }
+            resident.frames.setUnsaved(frame, !frame.isInHold() && (!clean || frame.owed() != 0));
+            frame.pause();
+        }
+    }
+
+    /** The innermost frame has left its own object's monitor. */
+    public void released(ThreadSegment segment) {
+        entered(Objects.requireNonNull(segment.frame()));
+    }
+
+    /** Follows {@link #calling}. */
+    public void resumed(ThreadSegment segment) {
+        Frame frame = segment.frame();
+        if (frame == null) {
+            return;
+        }
+        frame.unpause();
+        entered(frame);
+        segment.keepOut();
+    }
+
+    /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
+    public void checkpoint(ThreadSegment segment) {
+        Frame frame = segment.frame();
+        if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
+            save(frame);
+            if (frame.isUnsaved() && segment.death() == null) {
+                try (var _ = local.loop.lock()) {
+                    frame.resident.frames.setUnsaved(frame, frame.owed() != 0);
+                }
+            }
+            entered(frame);
+        }
+    }
+
+    public void returning(Frame frame) {
+        if (frame.hasForked()) {
+            try (var _ = local.loop.lock()) {
+                frame.refuseSteps();
+            }
+        }
+        if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
+            save(frame);
+        }
+    }
+
+    /** A step of a parallel stream, or a callback from an update, ends before the frame that it runs for. */
+    private boolean leavesSaveToCaller(Frame frame) {
+        Frame caller = frame.log() == null ? frame.parent() : null;
+        boolean isStep = caller != null;
+        for (Frame outer = frame.outer; outer != null && caller == null; outer = outer.outer) {
+            caller = outer.resident == frame.resident && ContainerUpdates.isMidway(outer) ? outer : null;
+        }
+        if (caller == null) {
+            return false;
+        }
+        try (var _ = local.loop.lock()) {
+            if (isStep && !caller.hasForked()) {
+                return false;
+            }
+            caller.owe(isClean(frame) ? 0 : frame.touched() | frame.saving());
+            return true;
+        }
+    }
+
+    private void save(Frame frame) {
+        boolean clean = frame.log() != null ? isClean(frame) : (frame.touched() | frame.saving()) == 0;
+        if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
+            saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
+            frame.markSaved();
+        }
+    }
+
+    /** The three cases of the rule. */
+    private final class WithoutMonitor implements Saves.Kind {
+        private final Frame frame;
+
+        WithoutMonitor(Frame frame) {
+            this.frame = frame;
+        }
+
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            byte[] last = Objects.requireNonNull(resident.state());
+            if (isClean(frame)) {
+                return last; // the last saver took its changes along
+            }
+            Map<Integer, @Nullable Object> values = plainAssignments(resident);
+            if (values != null) {
+                Snapshots.thaw(resident);
+                byte[] state = app.compare(frame.body(), last).save(0, values);
+                cover(List.of(frame));
+                return state;
+            }
+            if (onlyRead(saver, resident, last)) {
+                cover(List.of(frame));
+                return last;
+            }
+            Snapshots.freeze(saver, resident);
+            long unreleased;
+            try (var _ = local.loop.lock()) {
+                unreleased = resident.unreleased();
+            }
+            return unreleased == 0 ? saves.whole(saver, resident) : besideHolder(resident, last);
+        }
+
+        /** Whether all that the call has changed lies outside the state. */
+        private boolean onlyRead(ThreadSegment saver, ResidentObject resident, byte[] last) {
+            ChangeLog log = frame.log();
+            if (log == null || log.assigned() != 0 || log.isIncomplete() || log.hasPart() || frame.owed() != 0) {
+                return false;
+            }
+            Snapshots.freezeReferences(saver, resident);
+            return app.compare(frame.body(), last).fieldsWith(log.targets(), 0, frame.touched()) == 0;
+        }
+
+        /** What the call has assigned, if that is all that it did and saving it needs no look at the live state. */
+        private @Nullable Map<Integer, @Nullable Object> plainAssignments(ResidentObject resident) {
+            ChangeLog log = frame.log();
+            if (log == null || !log.hasOnlyAssignments() || frame.owed() != 0) {
+                return null;
+            }
+            long assigned = log.assigned();
+            try (var _ = local.loop.lock()) {
+                SharedHold hold = resident.sharedHold();
+                if (hold == null || hold.log() != null || (assigned & frame.read & resident.unreleased()) != 0) {
+                    return null;
+                }
+                for (Frame other : resident.frames.unsettled()) {
+                    if (other != frame && !other.isInHold() && !isClean(other) && (other.touched() & assigned) != 0) {
+                        return null;
+                    }
+                }
+                Map<Integer, @Nullable Object> values = hold.valuesOf(assigned);
+                boolean plain = values.values().stream().allMatch(app::isPlain);
+                return plain && SharedHold.fieldsOf(values) == assigned ? values : null;
+            }
+        }
+
+        private byte[] besideHolder(ResidentObject resident, byte[] last) {
+            ContainerUpdates.requireReadable(resident);
+            UnsavedChanges changes = new UnsavedChanges(resident, app.compare(frame.body(), last));
+            UnsavedChanges.Unsaved own = changes.ofCallAndNeighbours(frame);
+            if (own.all() == 0) {
+                cover(own.frames());
+                return last;
+            }
+            long contested = changes.byHolder() & own.fields();
+            byte[] state;
+            if (contested == 0 && !own.buildsOnHolder()) {
+                ContainerUpdates.requireWhole(resident, changes.diff, own.all());
+                state = changes.diff.save(own.fields(), own.values());
+                cover(own.frames());
+            } else {
+                state = withHolders(resident, contested != 0 ? contested : own.all());
+            }
+            changes.stopWatchingHolderUnless(
+                    changes.calls().stream().map(call -> call.log()).anyMatch(log -> log != null && !log.isEmpty()));
+            return state;
+        }
+
+        private byte[] withHolders(ResidentObject resident, long contested) {
+            ThreadSegment saver = frame.segment;
+            try (var _ = local.loop.lock()) {
+                if (resident.holder() != null && (resident.holder().death() != null || resident.holdIsVoid())) {
+                    saver.kill("it changed what a failed holder of " + resident.ref + " had changed");
+                } else if (resident.holder() != null) {
+                    saver.dependOn(resident.holder().inherited()); // as the holder's own save would
+                }
+            }
+            saver.checkAlive();
+            byte[] state = saves.whole(saver, resident);
+            app.savedWithHolder(frame.body(), contested);
+            try (var _ = local.loop.lock()) {
+                meters.savedWithHolder();
+            }
+            return state;
+        }
+
+        private void cover(List<Frame> frames) {
+            try (var _ = local.loop.lock()) {
+                frame.resident.frames.cover(frames);
+            }
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {
+            restorer.undoCall(frame);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.weft.thread.save;
+
+import dev.weft.model.StateDiff;
+import dev.weft.thread.change.ChangeLog;
+import dev.weft.thread.change.SharedHold;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has unsaved changes in which fields of a frozen object. Every answer may have too many fields, never too few.
+ * Used for one snapshot, by its saver.
+ */
+final class UnsavedChanges {
+    /**
+     * What some calls have changed without the monitor.
+     *
+     * @param fields those to save as they are, with all that share a part with them
+     * @param values those that were only assigned, without being read
+     * @param buildsOnHolder whether the holder may have changed one of the values
+     */
+    record Unsaved(List<Frame> frames, long fields, Map<Integer, @Nullable Object> values, boolean buildsOnHolder) {
+        long all() {
+            return fields | SharedHold.fieldsOf(values);
+        }
+    }
+
+    final StateDiff diff;
+
+    private final ResidentObject resident;
+    private final List<Frame> frames;
+    private final long marks;
+    private final @Nullable SharedHold hold;
+
+    UnsavedChanges(ResidentObject resident, StateDiff diff) {
+        this.resident = resident;
+        this.diff = diff;
+        try (var _ = Objects.requireNonNull(resident.saver()).local.loop.lock()) {
+            frames = resident.frames.unsettled();
+            marks = resident.unreleased();
+            hold = resident.sharedHold();
+        }
+    }
+
+    /** The frames that are no part of the hold. */
+    List<Frame> calls() {
+        return frames.stream().filter(frame -> !frame.isInHold()).toList();
+    }
+
+    /** The fields that the holder and its tasks have changed, with all that share a part with them. */
+    long ofHolder() {
+        return diff.sharing(byHolder());
+    }
+
+    /** Only the fields themselves. */
+    long byHolder() {
+        ChangeLog log = hold == null ? null : hold.log();
+        if (hold == null || log == null) {
+            return marks;
+        }
+        hold.addChanged(log.assigned() | diff.fieldsWith(log.targets(), 0, marks) | (log.isIncomplete() ? marks : 0));
+        long underWay = 0;
+        for (Frame frame : frames) {
+            underWay |= frame.isInHold() ? frame.owed() | underWay(frame) : 0;
+        }
+        return hold.changed() | hold.uncompared() | underWay;
+    }
+
+    /** The frame's changes, with those of every call that has changed one of the same fields. */
+    Unsaved ofCallAndNeighbours(Frame frame) {
+        Unsaved all = of(frame);
+        if (all.all() == 0) {
+            return all;
+        }
+        List<Unsaved> others = new ArrayList<>(
+                calls().stream().filter(other -> other != frame).map(this::of).toList());
+        for (int i = 0; i < others.size(); i++) {
+            if ((others.get(i).all() & all.all()) != 0) {
+                all = join(all, others.remove(i));
+                i = -1;
+            }
+        }
+        return all;
+    }
+
+    private static Unsaved join(Unsaved one, Unsaved other) {
+        List<Frame> frames = new ArrayList<>(one.frames);
+        frames.addAll(other.frames);
+        Map<Integer, @Nullable Object> values = new HashMap<>(one.values);
+        values.putAll(other.values);
+        return new Unsaved(frames, one.fields | other.fields, values, one.buildsOnHolder || other.buildsOnHolder);
+    }
+
+    Unsaved of(Frame frame) {
+        ChangeLog log = frame.log();
+        long fields = frame.owed() | frame.saving();
+        if (log == null) {
+            fields |= (frame.isPaused() && !frame.isUnsaved()) ? 0 : frame.touched();
+            return new Unsaved(List.of(frame), diff.sharing(fields), Map.of(), false);
+        }
+        Map<Integer, @Nullable Object> values = hold == null ? Map.of() : hold.valuesOf(log.assigned() & ~frame.read);
+        long assigned = SharedHold.fieldsOf(values);
+        List<Object> objects = new ArrayList<>(log.targets());
+        boolean buildsOnHolder = false;
+        for (var value : values.entrySet()) {
+            List<Object> parts = diff.partsOf(value.getValue());
+            objects.addAll(parts);
+            buildsOnHolder |= !parts.isEmpty() && holderMayHaveChanged(1L << value.getKey(), value.getValue());
+        }
+        fields |= (log.assigned() & ~assigned) | diff.fieldsWith(objects, assigned, frame.touched());
+        fields |= log.foundIn() | (log.isIncomplete() ? frame.touched() : 0);
+        return new Unsaved(List.of(frame), diff.sharing(fields), values, buildsOnHolder);
+    }
+
+    private boolean holderMayHaveChanged(long field, @Nullable Object value) {
+        ChangeLog log = hold == null ? null : hold.log();
+        return (log == null || log.isIncomplete()) ? (marks & field) != 0 : diff.leadsToAny(value, log.targets());
+    }
+
+    /**
+     * The frame's marks, if its thread is inside a concurrent container. A queue's {@code take} or {@code put} may then
+     * have had its effect, which is reported only when it returns.
+     */
+    long underWay(Frame frame) {
+        Thread thread = frame.segment.thread();
+        if (thread == null
+                || frame.segment == resident.saver()
+                || frame.segment.activeIn() != resident
+                || frame.touched() == 0) {
+            return 0;
+        }
+        for (StackTraceElement method : thread.getStackTrace()) {
+            String type = method.getClassName();
+            if (type.matches("java\\.util\\.concurrent\\.\\w*(Queue|Deque|Map|Set|List|Semaphore)")) {
+                return frame.touched();
+            }
+            if (!type.startsWith("java.") && !type.startsWith("jdk.")) {
+                break;
+            }
+        }
+        return 0;
+    }
+
+    /** The holder need not be watched once no call has a change left. Follows {@link #byHolder}. */
+    void stopWatchingHolderUnless(boolean needed) {
+        if (hold != null && !needed) {
+            hold.stopLog();
+        }
+    }
+}

@@ -1,0 +1,508 @@
+package dev.weft.thread.state;
+
+import dev.weft.inspect.MethodName;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.change.ChangeLog;
+import dev.weft.thread.change.ContainerUpdate;
+import dev.weft.thread.jvm.WriteBarrier;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call's stay in one shared object. Its <em>marks</em> are the fields that it may have changed. A set of fields is
+ * a mask: bit i is field i, and fields past 62 share bit 63. Only the frame's own thread writes the marks.
+ *
+ * <p>Woven code sets the marks directly, which is why they are public fields. A <em>part</em> is a mutable object that
+ * the body's state leads to, such as a list in one of its fields.
+ */
+public final class Frame {
+    /** Each step of a priority queue is an update, which should cost no fence. */
+    private static final AtomicReferenceFieldUpdater<Frame, @Nullable ContainerUpdate> UPDATE =
+            AtomicReferenceFieldUpdater.newUpdater(Frame.class, ContainerUpdate.class, "update");
+
+    /** Hears, on a frame's own thread, of changes that the frame's code is about to make. */
+    public interface Observer {
+        /** The frame is about to make its first mark, and another thread may hold the monitor. */
+        void beginBesideHolder(Frame frame);
+
+        void changing(Frame frame, @Nullable Object target);
+
+        void assigning(Frame frame, long field, @Nullable Object value);
+
+        void assigningUnseen(Frame frame, long fields);
+    }
+
+    /** The set of all fields. */
+    public static final long ALL_FIELDS = -1L;
+
+    /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
+    public @Nullable Thread running;
+
+    /** The fields assigned since the frame last saved. */
+    public long written;
+
+    /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
+    public long reached;
+
+    /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
+    public long filled;
+
+    /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
+    public long glanced;
+
+    /** The fields that were read outside synchronized methods. An assignment to one may build on what it held. */
+    public long read;
+
+    /**
+     * Its code has read a field that can change, since it last called another object; see
+     * {@code Causality.isIndependent}.
+     */
+    public boolean hasRead;
+
+    /** Its code may hold a part that it only looks at, and look again with no further mark. */
+    public boolean keepsPart;
+
+    /** Fields reached before the last save. A local variable may still lead into them. */
+    long aliased;
+
+    /**
+     * Null unless every change that the frame has made since its marks were last saved is known: it is then in here.
+     */
+    volatile @Nullable ChangeLog log;
+
+    /** Fields with unsaved changes that the frame answers for, whatever its log says. Written under the lock. */
+    volatile long owed;
+
+    /** Such fields, while a save that has them is being written. Written under the lock. */
+    volatile long saving;
+
+    /** It has paused with changes that may be unsaved, and the next holder must save them first. Under the lock. */
+    boolean unsaved;
+
+    /** It is in its object's list of unsettled frames. Under the lock. */
+    boolean listed;
+
+    /** It waits for another object or for the monitor, and has changed nothing since it saved or became unsaved. */
+    boolean paused;
+
+    /** The innermost update that it is in the middle of, inside the JDK. */
+    volatile @Nullable ContainerUpdate update;
+
+    /** Whether a saver has ever waited for an update of its to end. */
+    private volatile boolean updateAwaited;
+
+    /** The hold that the frame was started for, if it is a task's. */
+    @Nullable
+    TaskGroup group;
+
+    /** The frame that waits for this one, if this runs one step of its parallel stream. */
+    @Nullable
+    Frame parent;
+
+    /** Whether the steps of its parallel streams may still leave their saves to it. */
+    boolean takesSteps;
+
+    /** The call has waited for all that it and its object had seen. */
+    boolean exposed;
+
+    /** It runs a task, lambda or inner object of the body for another thread, and is no call. */
+    boolean visiting;
+
+    /** Its result could not be sent. */
+    boolean resultRefused;
+
+    /**
+     * How many other objects its thread is the saver of, in operations that it has asked for; see {@link Snapshots}.
+     */
+    int savesElsewhere;
+
+    /** The permits that it has borrowed. Only the application's side looks into it. */
+    public @Nullable IdentityHashMap<Semaphore, Integer> permits;
+
+    /** What it runs, if it is a call. {@code Meters} counts its times under that name. */
+    public @Nullable MethodName method;
+
+    /** The time that it has spent in operations on other objects, but for their monitors. */
+    long onwardNanos;
+
+    /** The time that it has spent in {@code wait}. */
+    long waitNanos;
+
+    /** The time that it has spent queueing for monitors. */
+    long lockNanos;
+
+    private int tasks;
+    private final Ref ref;
+    public final ThreadSegment segment;
+    public final ResidentObject resident;
+    public final @Nullable Frame outer;
+
+    /** The object's other frames. */
+    @Nullable
+    Frame previous;
+
+    @Nullable
+    Frame next;
+
+    @Nullable
+    Object body;
+
+    /** A frame that belongs to no runtime. */
+    @SuppressWarnings("NullAway") // only woven code sees it, which does not use what is missing
+    public Frame(Ref ref) {
+        this.ref = ref;
+        segment = null;
+        resident = null;
+        outer = null;
+    }
+
+    Frame(ThreadSegment segment, ResidentObject resident, @Nullable Object body) {
+        this.ref = resident.ref;
+        this.segment = segment;
+        this.resident = resident;
+        this.outer = segment.frame;
+        this.body = body;
+    }
+
+    public Ref ref() {
+        return ref;
+    }
+
+    /** Its code has spent that long joining a logical thread, which counts as an onward call. */
+    public void joined(long nanos) {
+        onwardNanos += nanos;
+    }
+
+    public void calledOnward(long nanos) {
+        onwardNanos += nanos;
+    }
+
+    public void queued(long nanos) {
+        lockNanos += nanos;
+    }
+
+    public void waited(long nanos) {
+        waitNanos += nanos;
+    }
+
+    /** How long it has queued for monitors so far. */
+    public long lockNanos() {
+        return lockNanos;
+    }
+
+    public boolean isVisiting() {
+        return visiting;
+    }
+
+    public boolean isDead() {
+        return segment != null && segment.death != null;
+    }
+
+    /** Null in a frame that belongs to no runtime. */
+    public @Nullable ThreadId thread() {
+        return segment == null ? null : segment.id;
+    }
+
+    /** False until the constructor of the shared class's first superclass has returned. */
+    public boolean hasBody() {
+        return body != null;
+    }
+
+    public Object body() {
+        return Objects.requireNonNull(body);
+    }
+
+    /** Names the body that is being constructed, so that calls back into it find it. */
+    public void bind(Object constructed) {
+        body = constructed;
+        if (resident != null) {
+            resident.body = constructed;
+        }
+    }
+
+    /** Marks the fields, before its code can get at their parts. */
+    public void reach(long fields) {
+        if ((reached & fields) != fields) {
+            watchIfBesideHolder();
+            reached |= fields;
+        }
+    }
+
+    /** Whether it may have to report an assignment. */
+    public boolean reports() {
+        return WriteBarrier.armed != 0 || isBesideHolder();
+    }
+
+    public boolean isBesideHolder() {
+        ThreadSegment holder = resident == null ? null : resident.holder;
+        return holder != null && holder != segment;
+    }
+
+    /**
+     * A frame needs no watch until its first mark, and one that only passes through or takes the monitor never does.
+     */
+    private void watchIfBesideHolder() {
+        if (isBesideHolder() && log == null && touched() == 0 && !isInHold()) {
+            segment.upcalls.observer().beginBesideHolder(this);
+        }
+    }
+
+    /** The frame's code changes the object, which may be a part of the state. Null stands for one that is not known. */
+    public void changing(@Nullable Object target) {
+        if (segment != null) {
+            segment.upcalls.observer().changing(this, target);
+        }
+    }
+
+    /** Its code is about to give one field of the body this value. */
+    public void assigning(long field, @Nullable Object value) {
+        if (segment != null) {
+            watchIfBesideHolder();
+            segment.upcalls.observer().assigning(this, field, value);
+        }
+    }
+
+    /** Its code may assign these fields in a way that does not show the values. */
+    public void assigning(long fields) {
+        read |= fields;
+        if (segment != null) {
+            watchIfBesideHolder();
+            segment.upcalls.observer().assigningUnseen(this, fields);
+        }
+        written |= fields;
+    }
+
+    /**
+     * Its code calls the JDK to update the container, and the JDK may call back midway; see {@code ContainerUpdates}.
+     */
+    public void beginUpdate(Object container, boolean tears) {
+        UPDATE.lazySet(this, new ContainerUpdate(container, tears, update));
+    }
+
+    public void endUpdate(boolean completed) {
+        ContainerUpdate ended = Objects.requireNonNull(update);
+        UPDATE.lazySet(this, ended.outer());
+        if (updateAwaited) {
+            try (var _ = segment.local.loop.lock()) {
+                resident.wakeSleepers();
+            }
+        }
+        if (!completed && isDead()) {
+            segment.upcalls.updateBrokenOff(this, ended);
+        }
+    }
+
+    /** From now on the end of an update wakes the savers that wait for it. */
+    public void markUpdateAwaited() {
+        updateAwaited = true;
+    }
+
+    /** Under the lock: its thread queues for a monitor, perhaps one of a saver that waits for it. */
+    public void queues() {
+        for (Frame frame = this; frame != null; frame = frame.outer) {
+            if (frame.updateAwaited) {
+                frame.resident.wakeSleepers();
+            }
+        }
+    }
+
+    /** If the call is the outermost on a synchronized method, its hold is undone instead of released. */
+    public void refuseResult() {
+        resultRefused = true;
+    }
+
+    /** The fields whose parts its code may have in hand. */
+    public long held() {
+        return resident != null && resident.maker == segment ? ALL_FIELDS : reached | aliased;
+    }
+
+    /** Its code may start a parallel stream. */
+    public void fork() {
+        takesSteps = true;
+    }
+
+    public boolean hasForked() {
+        return takesSteps;
+    }
+
+    /** Its code gives out a task that may hold parts. Returns how many it has given. */
+    public int countTask() {
+        return ++tasks;
+    }
+
+    /** It runs a task that may hold parts of these fields. */
+    public void borrow(long fields) {
+        if (fields != 0) {
+            watchIfBesideHolder();
+            aliased |= fields;
+        }
+    }
+
+    /** It runs a step of that frame's parallel stream, if there is one. */
+    public void runFor(@Nullable Frame waiting) {
+        parent = waiting != null && waiting.resident == resident ? waiting : null;
+    }
+
+    /** The frame's marks. */
+    public long touched() {
+        return fresh() | aliased | owed;
+    }
+
+    /** The marks that its code has made since the frame last saved. */
+    public long fresh() {
+        return written | reached | filled;
+    }
+
+    /** Whether its writes are part of the current hold. */
+    public boolean isInHold() {
+        return (resident != null && resident.holder == segment)
+                || (group != null && group.state == TaskGroup.State.OPEN);
+    }
+
+    /** Whether it must stay among {@link FrameSet#unsettled}. Under the lock. */
+    boolean isUnsettled() {
+        return log != null
+                || unsaved
+                || (owed | saving) != 0
+                || update != null
+                || (group != null && group.state != TaskGroup.State.RELEASED);
+    }
+
+    /** Whether a save or a new holder may pass over it, for as long as its thread does not run. Under the lock. */
+    boolean hasNothingToSave() {
+        return (paused || touched() == 0) && !isUnsettled() && !isInHold();
+    }
+
+    /** Whether it is a task's, whose hold has been undone. */
+    public boolean isUndone() {
+        return group != null && group.state == TaskGroup.State.UNDONE;
+    }
+
+    /** For the frame's own thread. */
+    public void markSaved() {
+        aliased |= reached;
+        written = 0;
+        reached = 0;
+        filled = 0;
+    }
+
+    /**
+     * Begins to log each change that its code makes. Under the lock. The frame is its thread's innermost, and has no
+     * unsaved change but those that it owes.
+     */
+    public void watch() {
+        if (log == null) {
+            log = new ChangeLog();
+            resident.frames.watched++;
+            resident.frames.list(this);
+            WriteBarrier.arm(Objects.requireNonNull(segment.thread));
+        }
+    }
+
+    /** Under the lock, for the frame's own thread. From now on its marks count again. */
+    public void unwatch() {
+        ChangeLog ended = log;
+        if (ended != null) {
+            owed |= ended.isEmpty() ? 0 : touched() | ended.assigned();
+            log = null;
+            resident.frames.watched--;
+            WriteBarrier.disarm(Thread.currentThread());
+        }
+    }
+
+    /** Its thread goes to another object, or to the monitor. Under the lock if it is in an update. */
+    public void pause() {
+        if (update != null) {
+            resident.frames.pausedInUpdates++;
+            resident.frames.list(this);
+        }
+        paused = true;
+    }
+
+    /** For the frame's own thread, without the lock. */
+    public void unpause() {
+        if (paused && update != null) {
+            try (var _ = segment.local.loop.lock()) {
+                resident.frames.pausedInUpdates--;
+            }
+        }
+        paused = false;
+    }
+
+    /** It takes over the unsaved changes of a frame that has run for it. Under the lock. */
+    public void owe(long fields) {
+        owed |= fields;
+        resident.frames.setUnsaved(this, unsaved || owed != 0);
+    }
+
+    /** It is about to return, so the steps of its parallel streams must save for themselves. Under the lock. */
+    public void refuseSteps() {
+        takesSteps = false;
+    }
+
+    public void markVisiting() {
+        visiting = true;
+    }
+
+    public void markExposed() {
+        exposed = true;
+    }
+
+    public boolean isExposed() {
+        return exposed;
+    }
+
+    // What other packages may read. The fields' comments say what each means.
+
+    public @Nullable ChangeLog log() {
+        return log;
+    }
+
+    public long owed() {
+        return owed;
+    }
+
+    public long saving() {
+        return saving;
+    }
+
+    public boolean isUnsaved() {
+        return unsaved;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    public @Nullable ContainerUpdate update() {
+        return update;
+    }
+
+    public @Nullable TaskGroup group() {
+        return group;
+    }
+
+    public @Nullable Frame parent() {
+        return parent;
+    }
+
+    public boolean wasResultRefused() {
+        return resultRefused;
+    }
+
+    public long onwardNanos() {
+        return onwardNanos;
+    }
+
+    public long waitNanos() {
+        return waitNanos;
+    }
+
+    public @Nullable Object maybeBody() {
+        return body;
+    }
+}

@@ -1,0 +1,250 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.change.ChangeLog;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of all threads in one object. It also knows the few that may have unsaved changes, and the threads that
+ * may be running, so that a save need not look at the others. Guarded by the loop lock.
+ */
+public final class FrameSet {
+    /** The newest frame. The others follow through {@link Frame#next}. */
+    @Nullable
+    Frame first;
+
+    /**
+     * A segment that may be running code in the object, or has stopped there with changes. The others follow through
+     * {@link ThreadSegment#nextActive}. Invariant: no segment is among them merely because it waits, for a monitor, a
+     * carrier or anything else. So the cost of a save or a hand-over never grows with a queue.
+     */
+    @Nullable
+    ThreadSegment active;
+
+    /** How many segments are active in the object but {@linkplain #suspend left out} of that list. */
+    private int suspended;
+
+    /** Null until a frame is {@link #list listed}. */
+    private @Nullable LinkedHashSet<Frame> listed;
+
+    /** How many frames are {@linkplain Frame#watch watched}. */
+    int watched;
+
+    /** How many are {@link Frame#unsaved}. */
+    int unsavedFrames;
+
+    /** How many have paused in the middle of an update of a container. */
+    int pausedInUpdates;
+
+    /** The save under way has the changes of some frames; see {@link #cover}. */
+    boolean covering;
+
+    void add(Frame frame) {
+        frame.next = first;
+        if (first != null) {
+            first.previous = frame;
+        }
+        first = frame;
+    }
+
+    void remove(Frame frame) {
+        setUnsaved(frame, false);
+        if (frame.listed && listed != null) {
+            frame.listed = false;
+            listed.remove(frame);
+        }
+        if (frame.previous == null) {
+            first = frame.next;
+        } else {
+            frame.previous.next = frame.next;
+        }
+        if (frame.next != null) {
+            frame.next.previous = frame.previous;
+        }
+        frame.previous = null;
+        frame.next = null;
+    }
+
+    void activate(ThreadSegment segment) {
+        segment.nextActive = active;
+        if (active != null) {
+            active.previousActive = segment;
+        }
+        active = segment;
+    }
+
+    /**
+     * The active segment has left its carrier with nothing to save, and can change nothing until it is
+     * {@link #resume}d.
+     */
+    void suspend(ThreadSegment segment) {
+        deactivate(segment);
+        segment.suspended = true;
+        suspended++;
+    }
+
+    void resume(ThreadSegment segment) {
+        deactivate(segment);
+        activate(segment);
+    }
+
+    boolean hasActive() {
+        return active != null || suspended > 0;
+    }
+
+    void deactivate(ThreadSegment segment) {
+        if (segment.suspended) {
+            segment.suspended = false;
+            suspended--;
+            return;
+        }
+        if (segment.previousActive == null) {
+            active = segment.nextActive;
+        } else {
+            segment.previousActive.nextActive = segment.nextActive;
+        }
+        if (segment.nextActive != null) {
+            segment.nextActive.previousActive = segment.previousActive;
+        }
+        segment.previousActive = null;
+        segment.nextActive = null;
+    }
+
+    /** Whoever makes a frame {@link Frame#isUnsettled} lists it. */
+    void list(Frame frame) {
+        if (!frame.listed) {
+            frame.listed = true;
+            if (listed == null) {
+                listed = new LinkedHashSet<>(2);
+            }
+            listed.add(frame);
+        }
+    }
+
+    /**
+     * The frames that a save or a new holder must look at. Those are the listed ones, and those that may be
+     * running. All others have paused with nothing unsaved, and a hot object has thousands of them.
+     */
+    public List<Frame> unsettled() {
+        List<Frame> some = new ArrayList<>();
+        for (var each = listed == null ? null : listed.iterator(); each != null && each.hasNext(); ) {
+            Frame frame = each.next();
+            frame.listed = frame.isUnsettled();
+            if (frame.listed) {
+                some.add(frame);
+            } else {
+                each.remove();
+            }
+        }
+        for (ThreadSegment segment = active; segment != null; segment = segment.nextActive) {
+            if (segment.frame != null && !segment.frame.listed) {
+                some.add(segment.frame);
+            }
+        }
+        return some;
+    }
+
+    /** A copy. */
+    public List<Frame> all() {
+        List<Frame> all = new ArrayList<>();
+        for (Frame frame = first; frame != null; frame = frame.next) {
+            all.add(frame);
+        }
+        return all;
+    }
+
+    public boolean contains(Frame frame) {
+        return first == frame || frame.previous != null;
+    }
+
+    public void setUnsaved(Frame frame, boolean unsaved) {
+        if (frame.unsaved != unsaved) {
+            frame.unsaved = unsaved;
+            if (unsaved) {
+                list(frame);
+            }
+            unsavedFrames += unsaved ? 1 : -1;
+        }
+    }
+
+    /** The snapshot has all that these frames have changed. They answer for it until it is written. */
+    public void cover(List<Frame> frames) {
+        covering = true;
+        for (Frame frame : frames) {
+            if (!contains(frame)) {
+                continue; // it had nothing unsaved, and has left
+            }
+            ChangeLog log = frame.log;
+            boolean clean = log != null ? log.isEmpty() : frame.paused && !frame.unsaved;
+            frame.saving |= frame.owed | (clean ? 0 : frame.touched()) | (log == null ? 0 : log.assigned());
+            frame.owed = 0;
+            if (frame.saving != 0) {
+                list(frame);
+            }
+            if (log != null) {
+                log.clear();
+            }
+            if (frame.paused || log != null) {
+                setUnsaved(frame, false);
+            }
+        }
+    }
+
+    /** The save that {@link #cover} began is over. Unless it was written, the frames owe their changes again. */
+    public void uncover(boolean written) {
+        covering = false;
+        for (Frame frame : unsettled()) {
+            if (!written && frame.saving != 0) {
+                frame.owed |= frame.saving;
+                setUnsaved(frame, true);
+            }
+            frame.saving = 0;
+        }
+    }
+
+    public boolean anyWatchedOrUnsaved() {
+        return watched > 0 || unsavedFrames > 0;
+    }
+
+    public boolean areAllOf(ThreadSegment segment) {
+        for (Frame frame = first; frame != null; frame = frame.next) {
+            if (frame.segment != segment) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The fields that living threads may have changed. */
+    public long marksOfLiving() {
+        long marks = 0;
+        for (Frame frame = first; frame != null; frame = frame.next) {
+            marks |= frame.segment.death == null ? frame.touched() : 0;
+        }
+        return marks;
+    }
+
+    // What other packages may read. The fields' comments say what each means.
+
+    public @Nullable Frame first() {
+        return first;
+    }
+
+    public @Nullable ThreadSegment active() {
+        return active;
+    }
+
+    public int unsavedFrames() {
+        return unsavedFrames;
+    }
+
+    public int pausedInUpdates() {
+        return pausedInUpdates;
+    }
+
+    public boolean isCovering() {
+        return covering;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.weft.thread.state;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects that nobody uses and that may be dropped from the heap, oldest first. The objects themselves are its
+ * links.
+ */
+public final class IdleObjects {
+    private @Nullable ResidentObject oldest;
+    private @Nullable ResidentObject newest;
+    private long bytes;
+
+    /** The weight is what the object is taken to cost, and is above 0. */
+    public void add(ResidentObject resident, int weight) {
+        resident.idleBytes = weight;
+        bytes += weight;
+        resident.idleBefore = newest;
+        if (newest == null) {
+            oldest = resident;
+        } else {
+            newest.idleAfter = resident;
+        }
+        newest = resident;
+    }
+
+    /** Does nothing if the object is not in the list. */
+    public void remove(ResidentObject resident) {
+        if (resident.idleBytes == 0) {
+            return;
+        }
+        bytes -= resident.idleBytes;
+        resident.idleBytes = 0;
+        if (resident.idleBefore == null) {
+            oldest = resident.idleAfter;
+        } else {
+            resident.idleBefore.idleAfter = resident.idleAfter;
+        }
+        if (resident.idleAfter == null) {
+            newest = resident.idleBefore;
+        } else {
+            resident.idleAfter.idleBefore = resident.idleBefore;
+        }
+        resident.idleBefore = null;
+        resident.idleAfter = null;
+    }
+
+    /** The list must not be empty. */
+    public ResidentObject oldest() {
+        return Objects.requireNonNull(oldest);
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+}

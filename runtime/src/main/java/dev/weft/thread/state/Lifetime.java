@@ -1,0 +1,170 @@
+package dev.weft.thread.state;
+
+import dev.weft.loop.Loop;
+import dev.weft.loop.VirtualThreads;
+import dev.weft.model.ThreadId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A thread from start to end, as its origin sees it; or the end of another process's thread. */
+public final class Lifetime implements Outcome {
+    /** A join from another process, or from this one by ID. */
+    public record Joiner(long member, long query, boolean wantsResult) {}
+
+    private final ThreadId thread;
+    private final CountDownLatch done = new CountDownLatch(1);
+
+    /** Whether it is a Java thread of the application's own, which outlives its failure. */
+    public final boolean ordinary;
+
+    public final @Nullable String name;
+    public final long startNanos;
+
+    private List<Joiner> joiners = List.of();
+
+    /** Whether the task of a started thread has come to its end. */
+    private boolean exited;
+
+    /** The thread that gets this one's interrupts too; see {@code Threads.startStandIn}. */
+    @Nullable
+    ThreadSegment standIn;
+
+    /** Completes once the latest of those interrupts has been raised there. */
+    @Nullable
+    CompletableFuture<Void> passedOn;
+
+    private volatile boolean ended;
+
+    /** A thread that the loop does not schedule has waited for the end. It only steers. */
+    private volatile boolean joinedFromOutside;
+
+    private @Nullable Object value;
+    private @Nullable Throwable thrown;
+    private byte @Nullable [] encoded;
+
+    public Lifetime(ThreadId thread, boolean ordinary, @Nullable String name, long startNanos) {
+        this.thread = thread;
+        this.ordinary = ordinary;
+        this.name = name;
+        this.startNanos = startNanos;
+    }
+
+    public static Lifetime ended(
+            ThreadId thread, @Nullable Object value, @Nullable Throwable thrown, byte @Nullable [] encoded) {
+        Lifetime lifetime = new Lifetime(thread, false, null, 0);
+        lifetime.encoded = encoded;
+        lifetime.end(value, thrown);
+        return lifetime;
+    }
+
+    /** Whether a started thread's Java thread is still going. */
+    public boolean runsOn() {
+        return !ordinary && !exited;
+    }
+
+    /** A started thread's task has come to its end. The thread may have been reported as failed before. */
+    public void exit() {
+        exited = true;
+    }
+
+    public void addJoiner(Joiner joiner) {
+        if (joiners.isEmpty()) {
+            joiners = new ArrayList<>(1);
+        }
+        joiners.add(joiner);
+    }
+
+    public void removeJoiner(long member, long query) {
+        if (!joiners.isEmpty()) {
+            joiners.removeIf(joiner -> joiner.member == member && joiner.query == query);
+        }
+    }
+
+    public List<Joiner> takeJoiners() {
+        List<Joiner> taken = joiners;
+        joiners = List.of();
+        return taken;
+    }
+
+    public void setStandIn(@Nullable ThreadSegment attempt) {
+        standIn = attempt;
+    }
+
+    /** An interrupt of this thread is on its way to the stand-in. */
+    public void passingOn(CompletableFuture<Void> raised) {
+        passedOn = raised;
+    }
+
+    public void end(@Nullable Object result, @Nullable Throwable failure) {
+        value = result;
+        thrown = failure;
+        ended = true;
+    }
+
+    /** Comes after {@link #end}. A stand-in that is still at work fails. */
+    public void dismissStandIn() {
+        if (standIn != null && !Objects.requireNonNull(standIn.lifetime).isDone()) {
+            standIn.kill("thread " + thread + ", whose attempt it was, has failed");
+        }
+        standIn = null;
+    }
+
+    /** Comes after {@link #end}, under the lock. The loop's own threads go on in the same batch. */
+    public void wakeJoiners(Loop loop) {
+        if (joinedFromOutside) {
+            loop.wakeOutsiders(done::countDown);
+        } else {
+            done.countDown();
+        }
+    }
+
+    @Override
+    public ThreadId thread() {
+        return thread;
+    }
+
+    @Override
+    public boolean isDone() {
+        return ended;
+    }
+
+    @Override
+    public void await(long nanos) throws InterruptedException, TimeoutException {
+        if (isDone()) {
+            return;
+        }
+        if (VirtualThreads.gateOf(Thread.currentThread()) == null) {
+            joinedFromOutside = true;
+        }
+        if (nanos == Long.MAX_VALUE) {
+            done.await();
+        } else if (!done.await(nanos, TimeUnit.NANOSECONDS) && !ended) {
+            throw new TimeoutException("thread " + thread + " has not ended");
+        }
+    }
+
+    @Override
+    public @Nullable Object value() {
+        return value;
+    }
+
+    @Override
+    public @Nullable Throwable thrown() {
+        return thrown;
+    }
+
+    @Override
+    public byte @Nullable [] encoded() {
+        return encoded;
+    }
+
+    public @Nullable ThreadSegment standIn() {
+        return standIn;
+    }
+}

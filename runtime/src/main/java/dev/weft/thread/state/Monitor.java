@@ -1,0 +1,201 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.change.SharedHold;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's monitor: its holder, its queue and its waiters. {@code Monitors} runs the protocol. Guarded by the loop
+ * lock.
+ *
+ * <p>Both lines are first come, first served. They are rings of the segments themselves, so standing in one allocates
+ * nothing. Invariant: the queue is empty while there is no holder.
+ */
+public abstract class Monitor {
+    /**
+     * Where a segment stands. It is in at most one line of one monitor.
+     *
+     * <pre>
+     * NONE -> QUEUED                        it found the monitor held
+     * NONE -> WAITING, TIMED_WAITING        it held the monitor, and called wait
+     * WAITING, TIMED_WAITING -> NOTIFIED    it is in the queue, and must pass the notification on if it dies
+     * any -> NONE                           it got the monitor or failed, or an interrupt or its limit ended its wait
+     * </pre>
+     */
+    public enum Place {
+        NONE,
+        QUEUED,
+        WAITING,
+        TIMED_WAITING,
+        NOTIFIED;
+
+        public boolean isWaiting() {
+            return this == WAITING || this == TIMED_WAITING;
+        }
+    }
+
+    @Nullable
+    ThreadSegment holder;
+
+    /** The holder was woken by a notify, which must pass on if it dies before releasing. */
+    boolean holderNotified;
+
+    /** The holder had to queue, and left others in the queue. */
+    boolean holderQueued;
+
+    /** This hold's fencing token, or 0 if nobody has asked. */
+    long token;
+
+    /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
+    long heldTouched;
+
+    /** The hold is being undone, so nothing of it may be saved. */
+    boolean holdIsVoid;
+
+    /** Null until a call without the monitor changes the object during this hold. */
+    volatile @Nullable SharedHold sharedHold;
+
+    private @Nullable ThreadSegment firstQueued;
+    private @Nullable ThreadSegment firstWaiter;
+    private int queueLength;
+    private int waiterCount;
+
+    public final void giveToken(long fencingToken) {
+        token = fencingToken;
+    }
+
+    /** A frame of the holder or of one of its tasks ends, with these marks. */
+    public final void addToHold(long marks) {
+        heldTouched |= holder == null ? 0 : marks;
+    }
+
+    /** All that the hold has changed so far is saved. */
+    public final void holdSaved() {
+        heldTouched = 0;
+    }
+
+    /** That thread begins to undo a hold, which is its own unless it constructs the object. */
+    public final void beginUndoingHold(ThreadSegment saver) {
+        holdIsVoid = holder == saver;
+    }
+
+    /** The holder's changes are undone, and it goes on holding. */
+    public final void holdUndone() {
+        heldTouched = 0;
+        sharedHold = null;
+        holdIsVoid = false;
+    }
+
+    /** A call without the monitor is about to change the object. Null if nobody holds the monitor. */
+    public final @Nullable SharedHold shareHold() {
+        if (sharedHold == null && holder != null) {
+            sharedHold = new SharedHold();
+        }
+        return sharedHold;
+    }
+
+    public final @Nullable ThreadSegment firstQueued() {
+        return firstQueued;
+    }
+
+    public final @Nullable ThreadSegment firstWaiter() {
+        return firstWaiter;
+    }
+
+    public final boolean hasWaiters() {
+        return firstWaiter != null;
+    }
+
+    public final int queueLength() {
+        return queueLength;
+    }
+
+    public final int waiterCount() {
+        return waiterCount;
+    }
+
+    /** The first in the queue, up to that many. */
+    public final List<ThreadSegment> queued(int most) {
+        return list(firstQueued, Math.min(most, queueLength));
+    }
+
+    /** The first waiters, up to that many. */
+    public final List<ThreadSegment> waiters(int most) {
+        return list(firstWaiter, Math.min(most, waiterCount));
+    }
+
+    /** Takes the segment out of its line here, if it is in one, and puts it at the end of the line for that place. */
+    final void move(ThreadSegment segment, Place to) {
+        if (segment.monitors.place.isWaiting()) {
+            firstWaiter = without(firstWaiter, segment);
+            waiterCount--;
+        } else if (segment.monitors.place != Place.NONE) {
+            firstQueued = without(firstQueued, segment);
+            queueLength--;
+        }
+        segment.monitors.place = to;
+        if (to.isWaiting()) {
+            firstWaiter = with(firstWaiter, segment);
+            waiterCount++;
+        } else if (to != Place.NONE) {
+            firstQueued = with(firstQueued, segment);
+            queueLength++;
+        }
+    }
+
+    private static ThreadSegment with(@Nullable ThreadSegment first, ThreadSegment last) {
+        ThreadSegment behind = first == null ? last : first;
+        ThreadSegment ahead = first == null ? last : Objects.requireNonNull(first.monitors.aheadInLine);
+        last.monitors.aheadInLine = ahead;
+        last.monitors.behindInLine = behind;
+        ahead.monitors.behindInLine = last;
+        behind.monitors.aheadInLine = last;
+        return behind;
+    }
+
+    private static @Nullable ThreadSegment without(@Nullable ThreadSegment first, ThreadSegment segment) {
+        ThreadSegment ahead = Objects.requireNonNull(segment.monitors.aheadInLine);
+        ThreadSegment behind = Objects.requireNonNull(segment.monitors.behindInLine);
+        ahead.monitors.behindInLine = behind;
+        behind.monitors.aheadInLine = ahead;
+        segment.monitors.aheadInLine = null;
+        segment.monitors.behindInLine = null;
+        return behind == segment ? null : first == segment ? behind : first;
+    }
+
+    private static List<ThreadSegment> list(@Nullable ThreadSegment first, int count) {
+        List<ThreadSegment> segments = new ArrayList<>(count);
+        for (ThreadSegment next = first; next != null && segments.size() < count; next = next.monitors.behindInLine) {
+            segments.add(next);
+        }
+        return segments;
+    }
+
+    // What other packages may read. The fields' comments say what each means.
+
+    public @Nullable ThreadSegment holder() {
+        return holder;
+    }
+
+    public boolean wasHolderNotified() {
+        return holderNotified;
+    }
+
+    public long token() {
+        return token;
+    }
+
+    public long heldTouched() {
+        return heldTouched;
+    }
+
+    public boolean holdIsVoid() {
+        return holdIsVoid;
+    }
+
+    public @Nullable SharedHold sharedHold() {
+        return sharedHold;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.weft.thread.state;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The monitors that one thread holds on one member, and the one that it waits for there. Guarded by the loop lock. */
+public final class MonitorUse {
+    /** The newest monitor held here. The others follow through {@link ResidentObject#heldBelow}. */
+    @Nullable
+    ResidentObject held;
+
+    /** The newest monitor that a block here holds on another member. Only the thread itself uses it. */
+    @Nullable
+    RemoteHold remoteHolds;
+
+    /** How many of its monitors, anywhere, others queued for when it got them. It only steers the scheduler. */
+    int contended;
+
+    /** The object whose monitor it queues for or waits on. Null exactly while its place is NONE. */
+    @Nullable
+    ResidentObject awaited;
+
+    /** Only {@link Monitor#move} changes this and its two neighbours. */
+    Monitor.Place place = Monitor.Place.NONE;
+
+    @Nullable
+    ThreadSegment aheadInLine;
+
+    @Nullable
+    ThreadSegment behindInLine;
+
+    /** When it joined its present line. */
+    long awaitingSinceNanos;
+
+    /** How long it stood in its latest queue, until that has been counted for a frame. */
+    private long queuedNanos;
+
+    void add(ResidentObject resident) {
+        resident.heldBelow = held;
+        held = resident;
+    }
+
+    /** It is mostly the newest, but {@code wait} can release any. */
+    void remove(ResidentObject resident) {
+        if (held == resident) {
+            held = resident.heldBelow;
+        } else {
+            ResidentObject above = Objects.requireNonNull(held);
+            while (above.heldBelow != resident) {
+                above = Objects.requireNonNull(above.heldBelow);
+            }
+            above.heldBelow = resident.heldBelow;
+        }
+        resident.heldBelow = null;
+    }
+
+    public void startClock(long nowNanos) {
+        awaitingSinceNanos = nowNanos;
+    }
+
+    /** It has reached the front of the queue. Returns how long that took. */
+    public long stopClock(long nowNanos) {
+        queuedNanos = nowNanos - awaitingSinceNanos;
+        return queuedNanos;
+    }
+
+    public long takeQueuedNanos() {
+        long nanos = queuedNanos;
+        queuedNanos = 0;
+        return nanos;
+    }
+
+    // What other packages may read. The fields' comments say what each means.
+
+    public @Nullable ResidentObject held() {
+        return held;
+    }
+
+    public @Nullable RemoteHold remoteHolds() {
+        return remoteHolds;
+    }
+
+    public int contended() {
+        return contended;
+    }
+
+    public @Nullable ResidentObject awaited() {
+        return awaited;
+    }
+
+    public Monitor.Place place() {
+        return place;
+    }
+
+    public long awaitingSinceNanos() {
+        return awaitingSinceNanos;
+    }
+}

@@ -1,0 +1,525 @@
+package dev.weft.thread.state;
+
+import dev.weft.model.Ref;
+import dev.weft.model.StateEdit;
+import dev.weft.thread.change.History;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.message.Deps;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shared object while it is in its owner's heap: its <em>body</em>, which is the application's instance; its monitor;
+ * the frames that run in it; and its last saved state. An object has at most one live instance of this class in the
+ * cluster.
+ *
+ * <p>{@link Status} says whether threads may enter, and {@link Making} whether there is a body to enter. Guarded by the
+ * loop lock, unless a field says otherwise.
+ */
+public final class ResidentObject extends Monitor {
+    /**
+     * Whether threads may enter.
+     *
+     * <pre>
+     * READY -> REPAIRING -> READY      it has built on a record that is lost, and those versions are undone
+     * READY, REPAIRING -> DISCARDED    its state is in doubt, or it was idle and has been dropped from the heap
+     * </pre>
+     */
+    private enum Status {
+        READY,
+        /** Newcomers wait. */
+        REPAIRING,
+        /** Whoever still uses it is dead. Newcomers wait until they have gone, and load the object afresh. */
+        DISCARDED
+    }
+
+    /**
+     * What the object's {@link #maker} is doing. Others wait to enter meanwhile.
+     *
+     * <pre>
+     * NOTHING -> CONSTRUCTING, LOADING, DELETING -> NOTHING
+     *            LOADING -> LOAD_CALLING -> NOTHING
+     * </pre>
+     */
+    public enum Making {
+        NOTHING,
+        CONSTRUCTING,
+        /** Code that the load runs may call back into the body, and nothing is saved meanwhile. */
+        LOADING,
+        /** The load has called other objects. The body's fields are filled, but for its collections. */
+        LOAD_CALLING,
+        DELETING
+    }
+
+    public final Ref ref;
+    public final int shard;
+
+    /** The shard's term when the object was opened. It orders fencing tokens, and names a loan. */
+    public final int term;
+
+    /** Its monitor's name, or 0 until {@link ThreadSegment#monitorName} has worked it out. */
+    long monitorName;
+
+    /**
+     * Operations in progress, holds, and changes that await undoing. The object stays on this node while there are any.
+     */
+    int users;
+
+    /** The shard has moved on, and saves go through its new primary; see {@code Loans}. */
+    boolean borrowed;
+
+    /** The newest writes of a borrowed object, until the primary has taken them. */
+    @Nullable
+    LoanedWrite unstamped;
+
+    /**
+     * Code in this object has reached outside it, so nothing unsaved may run in it, and the body may be referred to.
+     */
+    boolean exposed;
+
+    /** The body has something that loading would not bring back, so it is never dropped as idle. */
+    boolean mustStay;
+
+    /** Null until it has been loaded or constructed, and once the object is deleted. */
+    @Nullable
+    Object body;
+
+    /** What was last written; null if the object does not exist. */
+    @Nullable
+    History history;
+
+    /** A frame here may be of a thread that has {@link ThreadSegment#inherited} records. */
+    boolean mayHaveInherited;
+
+    /** The unsaved records that the body or the monitor may reflect. */
+    Deps deps;
+
+    /** The dependencies of the threads that may be running in the object, and so may be writing it. */
+    Deps runningDeps = Deps.NONE;
+
+    private Status status = Status.READY;
+
+    Making making = Making.NOTHING;
+
+    /** Null exactly while nothing is being made. */
+    @Nullable
+    ThreadSegment maker;
+
+    /** Its load has called other objects, so the body is worth keeping. */
+    boolean costlyToLoad;
+
+    /** Turns the state into bytes or back. There is one at a time. */
+    @Nullable
+    ThreadSegment saver;
+
+    /** The saver's: what its snapshot changes in the last state, if it has found that without writing all of it. */
+    @Nullable
+    StateEdit edit;
+
+    /** While set, no other thread runs in the object. */
+    volatile @Nullable ThreadSegment frozenBy;
+
+    /** The threads that the saver has armed in the {@link WriteBarrier}. */
+    @Nullable
+    List<Thread> stopping;
+
+    /** Segments to wake when the maker, the saver or the holder is done. */
+    private @Nullable List<ThreadSegment> sleepers;
+
+    public final FrameSet frames = new FrameSet();
+
+    /** The monitor that the holder took on this member before this one. */
+    @Nullable
+    ResidentObject heldBelow;
+
+    /** Null until the holder, or the constructor, starts a task. */
+    @Nullable
+    TaskGroup tasks;
+
+    /** What it counts for among the idle objects, or 0 if it is not one of them; see {@code ResidentObjects}. */
+    int idleBytes;
+
+    @Nullable
+    ResidentObject idleBefore;
+
+    @Nullable
+    ResidentObject idleAfter;
+
+    public ResidentObject(Ref ref, int shard, int term, @Nullable History history) {
+        this.ref = ref;
+        this.shard = shard;
+        this.term = term;
+        this.history = history;
+        this.deps = history == null ? Deps.NONE : history.recorded();
+    }
+
+    public byte @Nullable [] state() {
+        return history == null ? null : history.state();
+    }
+
+    // Its stay on this node
+
+    /** Returns whether it was idle. */
+    public boolean addUser() {
+        return users++ == 0;
+    }
+
+    /** Returns whether it has fallen idle. */
+    public boolean removeUser() {
+        return --users <= 0;
+    }
+
+    public boolean isRepairing() {
+        return status == Status.REPAIRING;
+    }
+
+    public boolean isDiscarded() {
+        return status == Status.DISCARDED;
+    }
+
+    public void beginRepair() {
+        if (status == Status.READY) {
+            status = Status.REPAIRING;
+        }
+    }
+
+    public void endRepair() {
+        if (status == Status.REPAIRING) {
+            status = Status.READY;
+        }
+    }
+
+    public void discard() {
+        status = Status.DISCARDED;
+    }
+
+    /** Its shard moves to another primary while the object is in use here. */
+    public void borrow() {
+        borrowed = true;
+    }
+
+    public void setUnstamped(@Nullable LoanedWrite newest) {
+        unstamped = newest;
+    }
+
+    public void markExposed() {
+        exposed = true;
+    }
+
+    public void setMustStay(boolean hasUnsavableState) {
+        mustStay = hasUnsavableState;
+    }
+
+    // Its saved state, and the unsaved records behind it
+
+    public void setHistory(@Nullable History written) {
+        history = written;
+    }
+
+    /** For the saver. */
+    public void setEdit(@Nullable StateEdit found) {
+        edit = found;
+    }
+
+    /** The body or the monitor may reflect these records from now on. */
+    public void dependOn(Deps records) {
+        deps = deps.union(records);
+    }
+
+    /** What it leaves out must be saved, or undone here. */
+    public void setDeps(Deps records) {
+        deps = records;
+    }
+
+    /** A thread that depends on these records may be running here. */
+    public void addRunningDeps(Deps records) {
+        runningDeps = runningDeps.union(records);
+    }
+
+    public void setRunningDeps(Deps records) {
+        runningDeps = records;
+    }
+
+    /**
+     * Takes the lock. A record may hold what an interrupted thread has written here, so it follows what that thread has
+     * inherited.
+     */
+    public void passInheritedTo(ThreadSegment writer) {
+        try (var _ = writer.local.loop.lock()) {
+            mayHaveInherited = false;
+            for (Frame frame = frames.first; frame != null; frame = frame.next) {
+                if (!frame.segment.inherited.isEmpty() && frame.segment.death == null) {
+                    writer.dependOn(frame.segment.inherited);
+                    mayHaveInherited = true;
+                }
+            }
+        }
+    }
+
+    // Its monitor
+
+    /** Moves the segment to the end of the queue, or of the waiters. */
+    public void putInLine(ThreadSegment segment, Place place) {
+        move(segment, place);
+        segment.monitors.awaited = this;
+    }
+
+    /** The monitor must be free. */
+    public void beginHold(ThreadSegment segment) {
+        holder = segment;
+        holderNotified = segment.monitors.place == Place.NOTIFIED;
+        segment.monitors.add(this);
+        segment.leaveLine();
+    }
+
+    /** Frees the monitor. Returns the first in the queue, which the caller must make the next holder. */
+    public @Nullable ThreadSegment endHold(ThreadSegment segment) {
+        segment.monitors.remove(this);
+        holder = null;
+        heldTouched = 0;
+        holderNotified = false;
+        token = 0;
+        holdIsVoid = false;
+        if (sharedHold != null) {
+            sharedHold = null;
+        }
+        if (maker == null) {
+            TaskGroup.end(this, segment.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);
+        }
+        wakeSleepers();
+        if (holderQueued && segment.monitors.contended > 0) {
+            segment.monitors.contended--;
+        }
+        ThreadSegment next = firstQueued();
+        holderQueued = queueLength() > 1;
+        if (next != null && holderQueued) {
+            next.monitors.contended++;
+        }
+        return next;
+    }
+
+    /** Moves a dead segment's hold, with its unsaved writes, to the thread that will undo them. */
+    public void transferHold(ThreadSegment from, ThreadSegment to) {
+        from.monitors.remove(this);
+        to.monitors.add(this);
+        holder = to;
+        holdIsVoid = true;
+    }
+
+    // Its body
+
+    public void setBody(@Nullable Object made) {
+        body = made;
+    }
+
+    /** The object has been deleted, or could not be made. Its body and the hold's changes no longer count. */
+    public void dropBody() {
+        body = null;
+        heldTouched = 0;
+        mustStay = false;
+        TaskGroup.end(this, TaskGroup.State.RELEASED);
+    }
+
+    public void beginMaking(ThreadSegment segment, Making what) {
+        maker = segment;
+        making = what;
+        costlyToLoad = false;
+    }
+
+    public void loadCallsOut() {
+        making = Making.LOAD_CALLING;
+        costlyToLoad = true;
+        wakeSleepers();
+    }
+
+    public void endMaking() {
+        maker = null;
+        making = Making.NOTHING;
+        wakeSleepers();
+    }
+
+    // The threads in it
+
+    /** A step that is not yet done: the segment is woken when the maker, the saver or the holder is. */
+    public boolean sleep(ThreadSegment segment) {
+        if (sleepers == null) {
+            sleepers = new ArrayList<>();
+        }
+        sleepers.add(segment);
+        return false;
+    }
+
+    public void wakeSleepers() {
+        if (sleepers != null) {
+            sleepers.forEach(ThreadSegment::wake);
+            sleepers = null;
+        }
+    }
+
+    public Frame push(ThreadSegment segment) {
+        Frame frame = new Frame(segment, this, body);
+        frame.group = TaskGroup.joinedIn(this);
+        if (frame.group != null) {
+            frames.list(frame);
+        }
+        mayHaveInherited |= !segment.inherited.isEmpty();
+        frames.add(frame);
+        segment.setFrame(frame);
+        return frame;
+    }
+
+    public void pop(Frame frame) {
+        frame.unwatch();
+        frames.remove(frame);
+        frame.segment.setFrame(frame.outer);
+    }
+
+    /** The segment may run code in this object from now on. */
+    void activate(ThreadSegment segment) {
+        addRunningDeps(segment.deps);
+        frames.activate(segment);
+    }
+
+    void deactivate(ThreadSegment segment) {
+        Frame frame = segment.frame;
+        if (frame != null
+                && frame.resident == this
+                && !frame.paused
+                && frame.log == null
+                && frame.touched() != 0
+                && !frame.isInHold()) {
+            frames.setUnsaved(
+                    frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
+        }
+        frames.deactivate(segment);
+        if (!frames.hasActive()) {
+            runningDeps = Deps.NONE;
+        }
+    }
+
+    /** The fields that the segment may have changed and not saved. */
+    public long touchedBy(ThreadSegment segment) {
+        long touched = holder == segment ? heldTouched : 0;
+        for (Frame frame = segment.frame; frame != null; frame = frame.outer) {
+            if (frame.resident == this && frame.body == body) {
+                touched |= frame.touched();
+            }
+        }
+        return touched;
+    }
+
+    /** Under the lock: the marks of the holder and its tasks. */
+    public long unreleased() {
+        long marks = holder == null ? 0 : touchedBy(holder);
+        for (Frame frame : tasks == null ? List.<Frame>of() : frames.unsettled()) {
+            marks |= frame.group == tasks ? frame.touched() : 0;
+        }
+        return marks;
+    }
+
+    /** Not while the object is under construction or deleted, nor when called back from its own save or load. */
+    public boolean maySave(ThreadSegment segment) {
+        ThreadSegment busy = saver;
+        if (history == null && busy != null && busy != segment) {
+            segment.await(
+                    () -> saver == null || sleep(segment)); // a constructor's task may be just too late for its save
+        }
+        return history != null
+                && body != null
+                && busy != segment
+                && making != Making.LOADING
+                && making != Making.LOAD_CALLING;
+    }
+
+    public boolean maySave(Frame frame) {
+        return frame.body == body && maySave(frame.segment);
+    }
+
+    /** Everyone who runs in the object, holds its monitor or waits for it. */
+    public List<ThreadSegment> occupants() {
+        Set<ThreadSegment> occupants = new LinkedHashSet<>(queued(Integer.MAX_VALUE));
+        for (Frame frame = frames.first; frame != null; frame = frame.next) {
+            occupants.add(frame.segment);
+        }
+        occupants.addAll(waiters(Integer.MAX_VALUE));
+        for (ThreadSegment segment : new ThreadSegment[] {holder, maker, saver}) {
+            if (segment != null) {
+                occupants.add(segment);
+            }
+        }
+        return List.copyOf(occupants);
+    }
+
+    // What other packages may read. The fields' comments say what each means.
+
+    public int users() {
+        return users;
+    }
+
+    public boolean isBorrowed() {
+        return borrowed;
+    }
+
+    public @Nullable LoanedWrite unstamped() {
+        return unstamped;
+    }
+
+    public boolean isExposed() {
+        return exposed;
+    }
+
+    public boolean mustStay() {
+        return mustStay;
+    }
+
+    public @Nullable Object body() {
+        return body;
+    }
+
+    public @Nullable History history() {
+        return history;
+    }
+
+    public boolean mayHaveInherited() {
+        return mayHaveInherited;
+    }
+
+    public Deps deps() {
+        return deps;
+    }
+
+    public Deps runningDeps() {
+        return runningDeps;
+    }
+
+    public Making making() {
+        return making;
+    }
+
+    public @Nullable ThreadSegment maker() {
+        return maker;
+    }
+
+    public boolean isCostlyToLoad() {
+        return costlyToLoad;
+    }
+
+    public @Nullable ThreadSegment saver() {
+        return saver;
+    }
+
+    public @Nullable StateEdit edit() {
+        return edit;
+    }
+
+    public @Nullable ResidentObject heldBelow() {
+        return heldBelow;
+    }
+
+    public @Nullable TaskGroup tasks() {
+        return tasks;
+    }
+}

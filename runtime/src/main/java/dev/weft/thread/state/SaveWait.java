@@ -1,0 +1,21 @@
+package dev.weft.thread.state;
+
+/**
+ * One segment's wait until some records are saved, or one of them is lost. It counts while the segment refers to it.
+ */
+public final class SaveWait {
+    public final ThreadSegment segment;
+    public final long sinceNanos;
+    private int undecided;
+
+    public SaveWait(ThreadSegment segment, long sinceNanos, int records) {
+        this.segment = segment;
+        this.sinceNanos = sinceNanos;
+        this.undecided = records;
+    }
+
+    /** The fate of one of the records is known. Returns whether that ends the segment's wait. */
+    public boolean decided(boolean lost) {
+        return (--undecided == 0 || lost) && segment.saveWait == this;
+    }
+}

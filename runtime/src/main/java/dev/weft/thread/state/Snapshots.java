@@ -1,0 +1,148 @@
+package dev.weft.thread.state;
+
+import dev.weft.loop.Attention;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.jvm.WriteBarrier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Lets one thread, the saver, read or restore an object's state while no other thread changes it.
+ *
+ * <pre>
+ * claim   it is the only saver. A thread that comes into the object now, or onto a carrier, keeps out by itself.
+ * freeze  each thread that was running there has stopped at a poll or at the {@link WriteBarrier}, or is blocked. One that
+ *         wakes must pass the barrier before it can change anything. There is no limit on this wait.
+ * thaw    they go on, while the saver writes.
+ * finish  the next saver may claim.
+ * </pre>
+ *
+ * <p>A release comes after its frame, so a saver's innermost frame may be in another object. It does not run there
+ * until it has finished, and waits for nothing there. Otherwise two savers, each inside the other's object, would wait
+ * for ever.
+ */
+public final class Snapshots {
+    /** A thread that has not stopped after this many yields is in a long call of the JDK's. */
+    private static final int YIELDS = 200;
+
+    /** A thread that waits for input or output counts as runnable. */
+    private static final Predicate<StackTraceElement[]> IN_SYSTEM_CALL = stack -> stack.length > 0
+            && stack[0].isNativeMethod()
+            && stack[0].getClassName().matches("(sun\\.nio|java\\.io|java\\.net)\\..*");
+
+    private static final Predicate<StackTraceElement[]> COMPUTING = IN_SYSTEM_CALL.or(
+            stack -> stack.length > 0
+                    && stack[0].getClassName()
+                            .matches(
+                                    "java\\.(math\\.|util\\.(regex\\.|zip\\.|DualPivotQuicksort)).*|(com\\.)?sun\\.(security|crypto).*"));
+
+    private Snapshots() {}
+
+    /** A step: done once the segment is the object's saver. */
+    public static boolean claim(ThreadSegment segment, ResidentObject resident) {
+        if (resident.saver != null) {
+            return resident.sleep(segment);
+        }
+        resident.saver = segment;
+        resident.frozenBy = segment;
+        segment.snapshots++;
+        countIfElsewhere(segment, resident, 1);
+        return true;
+    }
+
+    /** May be called again, also after a thaw. */
+    public static void freeze(ThreadSegment saver, ResidentObject resident) {
+        freeze(saver, resident, IN_SYSTEM_CALL);
+    }
+
+    /** For a look at which objects the state has. It need not wait for a computation that cannot move one. */
+    public static void freezeReferences(ThreadSegment saver, ResidentObject resident) {
+        freeze(saver, resident, COMPUTING);
+    }
+
+    private static void freeze(ThreadSegment saver, ResidentObject resident, Predicate<StackTraceElement[]> harmless) {
+        if (resident.frozenBy == null) {
+            try (var _ = saver.local.loop.lock()) {
+                resident.frozenBy = saver;
+            }
+        }
+        // Read without the lock: a segment that turns active after the claim keeps out by itself.
+        ThreadSegment first = resident.frames.active;
+        if (first != null && (first != saver || saver.nextActive != null)) {
+            stopOthers(saver, resident, harmless);
+        }
+    }
+
+    private static void stopOthers(
+            ThreadSegment saver, ResidentObject resident, Predicate<StackTraceElement[]> harmless) {
+        List<ThreadSegment> others = new ArrayList<>();
+        List<Thread> threads = new ArrayList<>();
+        try (var _ = saver.local.loop.lock()) {
+            for (ThreadSegment other = resident.frames.active; other != null; other = other.nextActive) {
+                // The scheduler keeps a thread of its own off the carriers.
+                if (other != saver && (other.mounted || isOrdinary(other))) {
+                    others.add(other);
+                    threads.add(Objects.requireNonNull(other.thread));
+                }
+            }
+        }
+        if (resident.stopping == null && !threads.isEmpty()) {
+            resident.stopping = threads;
+            threads.forEach(WriteBarrier::arm);
+            Attention.raise();
+        }
+        for (int i = 0; i < others.size(); i++) {
+            for (int tries = 0; isRunning(others.get(i), threads.get(i), resident); tries++) {
+                if (tries < YIELDS) {
+                    Thread.yield();
+                } else if (harmless.test(threads.get(i).getStackTrace())) {
+                    break;
+                } else {
+                    saver.pause(Limits.MILLI);
+                }
+            }
+        }
+    }
+
+    private static boolean isRunning(ThreadSegment segment, Thread thread, ResidentObject resident) {
+        return segment.activeIn == resident
+                && !segment.keptOut
+                && (segment.mounted || isOrdinary(segment))
+                && thread.getState() == Thread.State.RUNNABLE;
+    }
+
+    private static boolean isOrdinary(ThreadSegment segment) {
+        return segment.lifetime != null && segment.lifetime.ordinary;
+    }
+
+    public static void thaw(ResidentObject resident) {
+        resident.frozenBy = null;
+        List<Thread> stopped = resident.stopping;
+        if (stopped != null) {
+            resident.stopping = null;
+            stopped.forEach(WriteBarrier::disarm);
+            Attention.lower();
+        }
+    }
+
+    /** Takes the lock. */
+    public static void finish(ResidentObject resident) {
+        ThreadSegment saver = Objects.requireNonNull(resident.saver);
+        thaw(resident);
+        try (var _ = saver.local.loop.lock()) {
+            countIfElsewhere(saver, resident, -1);
+            saver.snapshots--;
+            resident.saver = null;
+            resident.wakeSleepers();
+        }
+    }
+
+    private static void countIfElsewhere(ThreadSegment saver, ResidentObject resident, int change) {
+        if (saver.frame != null && saver.frame.resident != resident) {
+            saver.frame.savesElsewhere += change;
+            saver.updateActivity();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.weft.thread.state;
+
+import dev.weft.loop.VirtualThreads;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.jvm.ThreadMap;
+import dev.weft.thread.message.CallChain;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The logical threads that are present on this member. Used under the loop lock. */
+public final class ThreadSegments {
+    /** The application's own threads. The runtime's are found through their scheduler, which costs a call nothing. */
+    private static final ThreadMap<ThreadSegment> ORDINARY = new ThreadMap<>();
+
+    private final LocalMember local;
+    private final Upcalls upcalls;
+    private final BiFunction<ThreadSegment, Runnable, Thread> javaThreads;
+
+    /** Those whose origin this member is. */
+    private final Map<ThreadId, ThreadSegment> own = new HashMap<>();
+
+    private final Map<ThreadId, ThreadSegment> visitors = new HashMap<>();
+
+    /** @param javaThreads makes a Java thread that runs as the segment, and does not start it */
+    public ThreadSegments(LocalMember local, Upcalls upcalls, BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
+        this.local = local;
+        this.upcalls = upcalls;
+        this.javaThreads = javaThreads;
+    }
+
+    /** The segment that the Java thread runs, in any runtime of this process. Needs no lock. */
+    public static @Nullable ThreadSegment of(Thread thread) {
+        return VirtualThreads.gateOf(thread) instanceof ThreadSegment segment ? segment : ORDINARY.get(thread);
+    }
+
+    /** One of the application's own threads has become a logical thread. Needs no lock. */
+    public static void attached(Thread thread, ThreadSegment segment) {
+        ORDINARY.put(thread, segment);
+    }
+
+    public ThreadSegment create(ThreadId id, CallChain callChain) {
+        ThreadSegment segment = new ThreadSegment(local, upcalls, id, callChain);
+        tableOf(id).put(id, segment);
+        upcalls.created(segment);
+        return segment;
+    }
+
+    /** Gives the segment a Java thread, which the caller must start. */
+    public Thread newThread(ThreadSegment segment, Runnable body) {
+        Thread thread = javaThreads.apply(segment, body);
+        segment.attachThread(thread);
+        return thread;
+    }
+
+    public @Nullable ThreadSegment get(ThreadId id) {
+        return tableOf(id).get(id);
+    }
+
+    private Map<ThreadId, ThreadSegment> tableOf(ThreadId id) {
+        return id.origin() == local.self ? own : visitors;
+    }
+
+    /** A copy. */
+    public Collection<ThreadSegment> values() {
+        List<ThreadSegment> all = new ArrayList<>(own.values());
+        all.addAll(visitors.values());
+        return all;
+    }
+
+    /** The threads that began here. */
+    public Collection<ThreadSegment> own() {
+        return own.values();
+    }
+
+    /** Forgets the segment, unless a newer one of the same thread has taken its place. */
+    public void remove(ThreadSegment segment) {
+        tableOf(segment.id).remove(segment.id, segment);
+    }
+
+    public int size() {
+        return own.size() + visitors.size();
+    }
+
+    public boolean isEmpty() {
+        return own.isEmpty() && visitors.isEmpty();
+    }
+
+    /**
+     * Visits the segments that are here now, in {@link SlicedScan}. One that has left by its turn holds and awaits
+     * nothing.
+     */
+    public void scan(Consumer<ThreadSegment> visit, Runnable then) {
+        new SlicedScan<>(local.loop, visit, then).run(values());
+    }
+}

@@ -1,0 +1,37 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.change.ContainerUpdate;
+
+/**
+ * What a {@link ThreadSegment} needs of the protocols that are built on top of it. The runtime's wiring passes each
+ * call on to the one part that serves it. All but {@link #observer} and {@link #updateBrokenOff} run under the loop
+ * lock.
+ */
+public interface Upcalls {
+    /** The segment is new on this member. */
+    void created(ThreadSegment segment);
+
+    /** Declares the thread dead, unless it is already. */
+    void kill(ThreadSegment segment, String reason);
+
+    /** A step: done once the frame's thread may go on in it, as far as unsaved records are concerned. */
+    boolean mayResume(Frame frame);
+
+    /** A step: done once every record that the segment has seen is saved. */
+    boolean allSaved(ThreadSegment segment);
+
+    /** The head has tried a step, and so may have parked in the runtime or gone on. */
+    void stepped(ThreadSegment segment);
+
+    /** The segment waits for the shard, which may be out of service. */
+    void waitsFor(ThreadSegment segment, int shard);
+
+    /** The segment's Java thread was interrupted while the head is on another member. */
+    void interruptHead(ThreadSegment segment);
+
+    /** Hears of the changes that frames report. */
+    Frame.Observer observer();
+
+    /** A dead thread's error has ended the update midway. */
+    void updateBrokenOff(Frame frame, ContainerUpdate update);
+}

@@ -1,0 +1,143 @@
+package dev.weft.thread.tools;
+
+import dev.weft.inspect.Presence;
+import dev.weft.model.Ref;
+import dev.weft.thread.call.Calls;
+import dev.weft.thread.call.Invocations;
+import dev.weft.thread.call.Operations;
+import dev.weft.thread.head.Outcall;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Cuts a segment's Java stack where it enters an object and where it calls another member, and leaves out the runtime's
+ * lines, with those of the JDK that the runtime called. Runs under the lock, so the frames and outcalls stay as they
+ * are.
+ */
+final class StackSections {
+    private static final String PERFORM = Calls.class.getName() + ".perform";
+
+    /** An operation that goes on with this runs here. With anything else, it has left or is about to. */
+    private static final String RUN = Operations.class.getName() + ".run";
+
+    private static final String INVOKE = Invocations.class.getName() + ".invoke";
+
+    /** Each of these runs in a frame of its own. */
+    private static final Set<String> ENTRIES = Set.of(
+            "dev.weft.objects.Bodies.invoke",
+            "dev.weft.objects.Bodies.construct",
+            "dev.weft.objects.Dispatch.runInside",
+            "dev.weft.objects.Dispatch.inside");
+
+    /** A task has a frame only once it has changed its giver's state. */
+    private static final String TASK = "dev.weft.objects.task.Tasks.perform";
+
+    private static final String WRAPPER = "dev.weft.objects.task.TaskWrapper$$";
+
+    private static final List<String> RUNTIME = Stream.of(
+                    "objects", "thread", "values", "context", "loop", "spi", "cli", "console")
+            .map(name -> "dev.weft." + name + ".")
+            .toList();
+
+    private final List<Presence.Visit> visits = new ArrayList<>();
+    private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+    private final ArrayDeque<Outcall> outcalls = new ArrayDeque<>();
+    private final ThreadSegment segment;
+
+    private final List<String> lines = new ArrayList<>();
+    private String object = "";
+
+    private StackSections(ThreadSegment segment) {
+        this.segment = segment;
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            frames.push(frame);
+        }
+        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
+            outcalls.push(call);
+        }
+    }
+
+    /** Outermost first. */
+    static List<Presence.Visit> of(ThreadSegment segment) {
+        return segment.thread() == null
+                ? List.of()
+                : new StackSections(segment).cut(segment.thread().getStackTrace());
+    }
+
+    private boolean isEntry(String method) {
+        Frame next = frames.peek();
+        return next != null
+                && (ENTRIES.contains(method)
+                        || (next.isVisiting() && (method.equals(TASK) || method.startsWith(WRAPPER))));
+    }
+
+    private List<Presence.Visit> cut(StackTraceElement[] stack) {
+        boolean inApplication = false;
+        boolean invoking = false;
+        String previous = "";
+        for (StackTraceElement element : Arrays.asList(stack).reversed()) {
+            String type = element.getClassName();
+            String method = type + "." + element.getMethodName();
+            if (RUNTIME.stream().anyMatch(type::startsWith)) {
+                inApplication = false;
+                invoking |= method.equals(INVOKE);
+                if (previous.equals(PERFORM) && !method.equals(RUN) && !outcalls.isEmpty()) {
+                    callOut();
+                } else if (isEntry(method) && !method.equals(previous)) {
+                    enter(frames.pop().ref()); // a bridge method shows the same name twice
+                }
+            } else {
+                inApplication |= element.getModuleName() == null;
+                if (inApplication && !type.startsWith("jdk.internal.") && !type.equals("java.lang.VirtualThread")) {
+                    invoking = false;
+                    lines.addFirst(method + "(" + source(element) + ")");
+                }
+            }
+            previous = method;
+        }
+        while (!outcalls.isEmpty()) {
+            callOut(); // the JVM cuts a very deep stack short
+        }
+        frames.forEach(frame -> enter(frame.ref()));
+        if (invoking && segment.monitors.awaited() != null && !lines.isEmpty()) {
+            // A call within this node that queues has no frame yet, and its method's line is the callee's.
+            String callee = lines.removeFirst();
+            enter(segment.monitors.awaited().ref);
+            lines.add(callee);
+        }
+        if (segment.hasHead() || !lines.isEmpty()) {
+            end(0, Integer.MAX_VALUE);
+        }
+        return visits;
+    }
+
+    private void enter(Ref ref) {
+        if (!object.isEmpty() || !lines.isEmpty()) {
+            end(0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize);
+        }
+        object = ref.toString();
+    }
+
+    private void callOut() {
+        Outcall call = outcalls.pop();
+        end(call.target, call.chainSize);
+    }
+
+    private void end(long callee, int progress) {
+        visits.add(new Presence.Visit(object, List.copyOf(lines), callee, progress));
+        lines.clear();
+        object = "";
+    }
+
+    private static String source(StackTraceElement element) {
+        String file = Objects.requireNonNullElse(element.getFileName(), "Unknown Source");
+        return element.getLineNumber() > 0 ? file + ":" + element.getLineNumber() : file;
+    }
+}

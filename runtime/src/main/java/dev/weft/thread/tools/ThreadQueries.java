@@ -1,0 +1,279 @@
+package dev.weft.thread.tools;
+
+import dev.weft.inspect.Births;
+import dev.weft.inspect.CallTime;
+import dev.weft.inspect.LockState;
+import dev.weft.inspect.Presence;
+import dev.weft.inspect.Query;
+import dev.weft.inspect.Queued;
+import dev.weft.inspect.ThreadState;
+import dev.weft.inspect.Witness.Answer;
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.head.Outcall;
+import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Lifetime;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.Writable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers tools' questions from a member's threads and monitors. It changes nothing, but for {@link Query.Interrupt}.
+ *
+ * <p>A scan gives the loop back after each few hundred threads. So each row is true of one instant, and two rows need
+ * not be of the same one.
+ */
+public final class ThreadQueries {
+    private final Loop loop;
+    private final ThreadSegments segments;
+    private final Meters meters;
+    private final Interrupts interrupts;
+
+    public ThreadQueries(Loop loop, ThreadSegments segments, Meters meters, Interrupts interrupts) {
+        this.loop = loop;
+        this.segments = segments;
+        this.meters = meters;
+        this.interrupts = interrupts;
+    }
+
+    public void answer(Query query, Answer answer) {
+        switch (query) {
+            case Query.Origins origins -> origins(origins, answer);
+            case Query.Matching matching -> matching(matching, answer);
+            case Query.Describe describe -> describe(describe, answer);
+            case Query.Locks locks -> locks(locks, answer);
+            case Query.Queues _ -> queues(answer);
+            case Query.Measure _ -> answerWith(meters.read(), answer);
+            case Query.Methods _ -> answerWithAll(meters.methodTotals(), answer);
+            case Query.Recent(int minutes, CallTime.Rank by) -> answerWithAll(meters.recentCalls(minutes, by), answer);
+            case Query.Interrupt(ThreadId thread) -> {
+                var _ = interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
+            }
+        }
+    }
+
+    private static void answerWith(Writable row, Answer answer) {
+        answerWithAll(List.of(row), answer);
+    }
+
+    private static void answerWithAll(List<? extends Writable> rows, Answer answer) {
+        rows.forEach(answer::add);
+        answer.end();
+    }
+
+    /** Segments are in order of arrival, so the first that match are the oldest. */
+    private void origins(Query.Origins query, Answer answer) {
+        List<Births.Birth> oldest = new ArrayList<>();
+        int[] count = {0};
+        Consumer<ThreadSegment> visit = segment -> {
+            Births.Birth birth = birth(segment);
+            if (birth != null
+                    && birth.ageMillis() >= query.minAgeMillis()
+                    && birth.name().contains(query.name())
+                    && isListed(segment)
+                    && count[0]++ < query.limit()) {
+                oldest.add(birth);
+            }
+        };
+        segments.scan(visit, () -> answerWith(new Births(count[0], oldest), answer));
+    }
+
+    private void matching(Query.Matching query, Answer answer) {
+        Consumer<ThreadSegment> visit = segment -> {
+            if ((query.state() == null || query.state() == state(segment))
+                    && (query.object().isEmpty() || touches(segment, query.object()))
+                    && isListed(segment)) {
+                answer.add(segment.id);
+            }
+        };
+        segments.scan(visit, answer::end);
+    }
+
+    private void describe(Query.Describe query, Answer answer) {
+        Consumer<ThreadId> visit = thread -> {
+            ThreadSegment segment = segments.get(thread);
+            if (segment != null) {
+                answer.add(presence(segment, query.withStack()));
+            }
+        };
+        new SlicedScan<>(loop, visit, answer::end).run(query.threads());
+    }
+
+    private void queues(Answer answer) {
+        Consumer<ThreadSegment> visit = segment -> {
+            ResidentObject resident = segment.monitors.awaited();
+            if (resident != null
+                    && state(segment) == ThreadState.BLOCKED
+                    && resident.holder() != null
+                    && resident.holder().death() == null) {
+                answer.add(new Queued(
+                        segment.id,
+                        resident.ref.toString(),
+                        resident.holder().id,
+                        segment.monitors.awaitingSinceNanos(),
+                        awaitedMillis(segment)));
+            }
+        };
+        segments.scan(visit, answer::end);
+    }
+
+    private void locks(Query.Locks query, Answer answer) {
+        record Rank(ResidentObject resident, boolean dead, int queued, int waiting) {}
+        Comparator<Rank> order =
+                Comparator.comparing(Rank::dead).thenComparingInt(Rank::queued).thenComparingInt(Rank::waiting);
+        PriorityQueue<Rank> best = new PriorityQueue<>(order);
+        Set<ResidentObject> kept = new HashSet<>();
+        Consumer<ResidentObject> consider = resident -> {
+            Rank rank = new Rank(resident, isHeldByDead(resident), resident.queueLength(), resident.waiterCount());
+            if ((best.size() < query.limit() || (!best.isEmpty() && order.compare(rank, best.element()) > 0))
+                    && isNamed(resident, query.object())
+                    && kept.add(resident)) {
+                best.add(rank);
+                if (best.size() > query.limit()) {
+                    kept.remove(best.remove().resident());
+                }
+            }
+        };
+        Consumer<ThreadSegment> visit = segment -> {
+            for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+                consider.accept(resident);
+            }
+            if (segment.monitors.awaited() != null) {
+                consider.accept(segment.monitors.awaited());
+            }
+        };
+        Consumer<Rank> report = rank -> {
+            if (rank.resident().holder() != null || rank.resident().hasWaiters()) {
+                answer.add(lockState(rank.resident()));
+            }
+        };
+        segments.scan(visit, () -> new SlicedScan<>(loop, report, answer::end).run(best));
+    }
+
+    private static LockState lockState(ResidentObject resident) {
+        ThreadSegment first = resident.firstQueued();
+        return new LockState(
+                resident.ref.toString(),
+                resident.holder() == null ? null : resident.holder().id,
+                isHeldByDead(resident),
+                resident.queueLength(),
+                first == null ? 0 : awaitedMillis(first),
+                ids(resident.queued(LockState.NAMED)),
+                resident.waiterCount(),
+                ids(resident.waiters(LockState.NAMED)));
+    }
+
+    private static Presence presence(ThreadSegment segment, boolean withStack) {
+        Death death = segment.death();
+        ResidentObject awaited = segment.monitors.awaited();
+        ResidentObject current = awaited != null || segment.frame() == null ? awaited : segment.frame().resident;
+        List<String> holds = new ArrayList<>();
+        for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+            holds.addFirst(resident.ref.toString());
+        }
+        Set<Long> others = new LinkedHashSet<>();
+        for (int i = 0; i < segment.callChain().size(); i++) {
+            others.add(segment.callChain().member(i));
+        }
+        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
+            others.add(call.target);
+        }
+        return new Presence(
+                segment.id,
+                birth(segment),
+                state(segment),
+                death == null ? "" : death.reason,
+                current == null ? "" : current.ref.toString(),
+                awaited == null
+                        ? null
+                        : new Presence.Awaited(
+                                awaited.holder() == null ? null : awaited.holder().id, awaitedMillis(segment)),
+                holds,
+                List.copyOf(others),
+                withStack ? StackSections.of(segment) : List.of());
+    }
+
+    private static Births.@Nullable Birth birth(ThreadSegment segment) {
+        Lifetime lifetime = segment.lifetime();
+        return lifetime == null
+                ? null
+                : new Births.Birth(
+                        segment.id,
+                        Objects.requireNonNullElse(lifetime.name, ""),
+                        millisSince(segment, lifetime.startNanos));
+    }
+
+    private static ThreadState state(ThreadSegment segment) {
+        if (segment.death() != null) {
+            return ThreadState.DEAD;
+        } else if (!segment.hasHead() || segment.thread() == null) {
+            return ThreadState.CALLING;
+        } else if (segment.monitors.awaited() != null) {
+            return segment.monitors.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
+        }
+        return switch (segment.thread().getState()) {
+            case WAITING, TIMED_WAITING -> segment.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;
+            default -> ThreadState.RUNNING;
+        };
+    }
+
+    private static boolean touches(ThreadSegment segment, String text) {
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            if (isNamed(frame.resident, text)) {
+                return true;
+            }
+        }
+        for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+            if (isNamed(resident, text)) {
+                return true;
+            }
+        }
+        return segment.monitors.awaited() != null && isNamed(segment.monitors.awaited(), text);
+    }
+
+    private static boolean isNamed(ResidentObject resident, String text) {
+        return text.isEmpty() || resident.ref.toString().contains(text);
+    }
+
+    private static boolean isHeldByDead(ResidentObject resident) {
+        return resident.holder() != null && resident.holder().death() != null;
+    }
+
+    private static List<ThreadId> ids(List<ThreadSegment> segments) {
+        return segments.stream().map(segment -> segment.id).toList();
+    }
+
+    private static long awaitedMillis(ThreadSegment segment) {
+        return millisSince(segment, segment.monitors.awaitingSinceNanos());
+    }
+
+    private static long millisSince(ThreadSegment segment, long nanos) {
+        return (segment.local.loop.nanoTime() - nanos) / Limits.MILLI;
+    }
+
+    /** An ordinary thread that rests outside all shared calls, as a pool's idle worker does, has nothing to show. */
+    private boolean isListed(ThreadSegment segment) {
+        boolean idle = segment.lifetime() != null
+                && segment.lifetime().ordinary
+                && !segment.isInside()
+                && state(segment) == ThreadState.PARKED;
+        return !idle && segments.get(segment.id) == segment;
+    }
+}

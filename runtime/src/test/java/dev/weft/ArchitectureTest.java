@@ -1,0 +1,102 @@
+package dev.weft;
+
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import dev.weft.member.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Keeps the runtime in the layers that {@code docs/architecture.md} describes. */
+class ArchitectureTest {
+    private static final String ROOT = "dev.weft.";
+    private static final int MOST_CLASSES = 20;
+
+    /** Bottom first. A layer is a package with those inside it, and may use only the layers before it. */
+    private static final List<String> LAYERS = words("""
+            wire model config loop net placement membership link store replication inspect latency timers
+            thread backup claims context values objects weave rehearsal member inprocess
+            """);
+
+    /** The same for the packages in {@code thread}. That package itself wires them together, and comes last. */
+    private static final List<String> THREAD_LAYERS = words("""
+            message base jvm head change state api causality resident metrics save monitor lifecycle deadline
+            interrupt fencing call tools
+            """);
+
+    private static final JavaClasses RUNTIME = new ClassFileImporter()
+            .importUrl(Member.class.getProtectionDomain().getCodeSource().getLocation());
+
+    @Test
+    void noPackagesFormACycle() {
+        slices().matching(ROOT + "(**)").should().beFreeOfCycles().check(RUNTIME);
+    }
+
+    @Test
+    void eachPackageIsSmall() {
+        Map<String, Long> sizes = RUNTIME.stream()
+                .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"))
+                .collect(groupingBy(JavaClass::getPackageName, counting()));
+        assertThat(sizes)
+                .isNotEmpty()
+                .allSatisfy((name, size) -> assertThat(size).as(name).isLessThanOrEqualTo(MOST_CLASSES));
+    }
+
+    @Test
+    void eachLayerUsesOnlyThoseBelowIt() {
+        assertThat(upwardReferences(ROOT, LAYERS)).isEmpty();
+    }
+
+    @Test
+    void eachPartOfTheThreadRuntimeUsesOnlyThoseBelowIt() {
+        assertThat(upwardReferences(ROOT + "thread.", THREAD_LAYERS)).isEmpty();
+    }
+
+    /** Woven code sets a frame's marks and reads the barrier's flag directly, since it does so at every store. */
+    @Test
+    void theThreadRuntimesStateChangesOnlyThroughMethods() {
+        Set<String> usedByWovenCode = Set.of("Frame", "WriteBarrier");
+        Stream<JavaField> open = RUNTIME.stream()
+                .filter(type -> type.getName().startsWith(ROOT + "thread."))
+                .filter(type -> !usedByWovenCode.contains(type.getSimpleName()))
+                .flatMap(type -> type.getFields().stream())
+                .filter(field -> field.getModifiers().contains(JavaModifier.PUBLIC)
+                        && !field.getModifiers().contains(JavaModifier.FINAL));
+        assertThat(open.map(JavaField::getFullName)).isEmpty();
+    }
+
+    private static List<String> upwardReferences(String parent, List<String> layers) {
+        return RUNTIME.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(use -> RUNTIME.contain(use.getTargetClass().getName()))
+                .filter(use -> use.getOriginClass().getName().startsWith(parent)
+                        && use.getTargetClass().getName().startsWith(parent))
+                .filter(use -> rank(use.getOriginClass(), parent, layers) < rank(use.getTargetClass(), parent, layers))
+                .map(Dependency::getDescription)
+                .toList();
+    }
+
+    private static int rank(JavaClass type, String parent, List<String> layers) {
+        if ((type.getPackageName() + ".").equals(parent)) {
+            return layers.size();
+        }
+        String layer = type.getPackageName().substring(parent.length()).split("\\.", 2)[0];
+        assertThat(layers).as("the layers, for %s", type.getName()).contains(layer);
+        return layers.indexOf(layer);
+    }
+
+    private static List<String> words(String text) {
+        return List.of(text.strip().split("\\s+"));
+    }
+}

@@ -1,0 +1,20 @@
+package dev.weft.thread.deadline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.thread.base.Limits;
+import org.junit.jupiter.api.Test;
+
+class PauseDetectorTest {
+    @Test
+    void lateTicksShowLoadButAPauseDoesNot() {
+        PauseDetector paused = new PauseDetector(0);
+        PauseDetector loaded = new PauseDetector(0);
+        for (long tick = 1; tick <= 5; tick++) {
+            paused.tick(tick * 600 * Limits.MILLI, false);
+            loaded.tick(tick * 200 * Limits.MILLI, false);
+        }
+        assertThat(paused.isBusy()).isFalse();
+        assertThat(loaded.isBusy()).isTrue();
+    }
+}

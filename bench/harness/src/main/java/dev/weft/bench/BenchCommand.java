@@ -53,6 +53,15 @@ public final class BenchCommand implements Callable<Integer> {
     int region;
 
     @Option(
+            names = "--parts",
+            paramLabel = "N",
+            description = "This many runs share the region, each with its own --part and share of the rate.")
+    int parts = 1;
+
+    @Option(names = "--part", paramLabel = "K", description = "From 0, which makes the objects. Default: 0.")
+    int part;
+
+    @Option(
             names = "--start-at",
             paramLabel = "UNIX_SECONDS",
             description = "Warms up until then, so that runs on several machines time the same window.")
@@ -78,7 +87,7 @@ public final class BenchCommand implements Callable<Integer> {
             WeftTestbed testbed = dir != null
                     ? new WeftTestbed(dir, Optional.empty())
                     : fresh(scratch.startCluster(ClusterSpec.of(nodeCount(), WeftTestbed.app())));
-            report = new Bench(testbed, load, region, schedule()).run(scratch.dir());
+            report = new Bench(testbed, load, region, new Part(part, parts), schedule()).run(scratch.dir());
             if (report.violations() == 0) {
                 scratch.discardLogs();
             }
@@ -110,6 +119,11 @@ public final class BenchCommand implements Callable<Integer> {
     private void check() {
         load.check();
         LoadOptions.requireRange("--region", region, 0, Region.MAX_NUMBER);
+        LoadOptions.requireRange("--parts", parts, 1, Part.MAX_COUNT);
+        LoadOptions.requireRange("--part", part, 0, parts - 1);
+        if (parts > 1 && (dir == null || startAt == null || load.objects > Part.MAX_OBJECTS)) {
+            throw new UserError("--parts needs --dir, --start-at, and at most " + Part.MAX_OBJECTS + " objects");
+        }
         if (dir != null && (killNode || nodes != null)) {
             throw new UserError("--nodes and --kill-node are for a fresh cluster; with --dir, inject faults yourself"
                     + " and announce them with --fault-at");

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
         description = "Adds up runs of `weft bench --out` that ran side by side. Last line and exit code are bench's.",
         exitCodeOnInvalidInput = 1)
 public final class BenchSumCommand implements Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "FILE", description = "One for each region.")
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "One for each region or part.")
     List<Path> files = new ArrayList<>();
 
     @Override

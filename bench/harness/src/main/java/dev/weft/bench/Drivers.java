@@ -26,15 +26,16 @@ final class Drivers implements AutoCloseable {
     private final List<Running> drivers = new CopyOnWriteArrayList<>();
 
     /** Returns once all have joined the cluster. */
-    void start(Testbed testbed, Profile profile, Region region, int count) {
+    void start(Testbed testbed, Profile profile, Region region, int count, Part part) {
         for (int i = 0; i < count; i++) {
-            String suffix = region.number() + "." + i;
+            int number = part.index() * count + i;
+            String suffix = region.number() + "." + number;
             ProcessBuilder command = testbed.driver("driver-" + suffix).redirectError(ProcessBuilder.Redirect.INHERIT);
             Process process = Lifetime.OWNED.start(command);
             Channel channel = new Channel(process.getInputStream(), process.getOutputStream());
             drivers.add(new Running("driver-" + suffix, process, channel));
             List<String> dispatcher = profile == Profile.PEAK ? testbed.dispatcher("dispatcher-" + suffix) : List.of();
-            channel.send(new Setup(profile, region, i, count, dispatcher));
+            channel.send(new Setup(profile, region, number, part.count() * count, dispatcher));
         }
         drivers.forEach(driver -> receive(driver, Boolean.class));
     }
@@ -53,8 +54,14 @@ final class Drivers implements AutoCloseable {
         return tally;
     }
 
+    /** Posts the file's numbers, or waits for numbers and writes them to it. */
+    void exchange(Request.Kind kind, String key, Path file) {
+        drivers.getFirst().channel().send(new Request(kind, null, file.toString(), key));
+        receive(drivers.getFirst(), Boolean.class);
+    }
+
     void begin(Step step) {
-        drivers.forEach(driver -> driver.channel().send(new Request(Request.Kind.LOAD, step, null)));
+        drivers.forEach(driver -> driver.channel().send(new Request(Request.Kind.LOAD, step, null, null)));
     }
 
     StepResult awaitResult() {
@@ -82,7 +89,7 @@ final class Drivers implements AutoCloseable {
     }
 
     private static void ask(Running driver, Request.Kind kind, Path file) {
-        driver.channel().send(new Request(kind, null, file.toString()));
+        driver.channel().send(new Request(kind, null, file.toString(), null));
         receive(driver, Boolean.class);
     }
 

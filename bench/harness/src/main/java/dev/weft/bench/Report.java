@@ -132,7 +132,7 @@ public record Report(
             throw new UserError("only runs with the same profile, --seconds, --fault-at and number of rates add up");
         }
         if (!Collections.disjoint(regions, other.regions)) {
-            throw new UserError("region " + other.regions + " is given twice; each run needs its own --region");
+            throw new UserError("one run is given twice; each needs its own --region or --part");
         }
         List<Rate> sums = new ArrayList<>();
         for (int i = 0; i < steps.size(); i++) {

@@ -2,12 +2,15 @@ package dev.weft.tests.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.local.ClusterSpec;
 import dev.weft.local.Installation;
 import dev.weft.local.ProcessStat;
 import dev.weft.local.Role;
 import dev.weft.local.Signals;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +37,26 @@ class BenchCommandTest {
                             + " live_threads=\\d+ cpu_s_per_1000=\\S+ violations=0");
         }
         assertThat(scratch).isEmptyDirectory();
+    }
+
+    /** Part 0 would find every shared counter too high without the other's tally. */
+    @Test
+    void twoPartsShareARegionAndAddUp() throws InterruptedException {
+        Installation weft = Installation.current();
+        List<Path> app = List.of(weft.app("weft-kestrel"), weft.app("weft-bench-kestrel"));
+        try (TestCluster cluster = TestCluster.start("bench-parts", ClusterSpec.of(1, app))) {
+            String bench = "bench hot --rate 20 --objects 200 --seconds 3 --parts 2 --dir " + cluster.dir()
+                    + " --start-at " + (Instant.now().getEpochSecond() + 30) + " --out " + scratch;
+            try (Command first = weft(bench + "/0.json --part 0");
+                    Command second = weft(bench + "/1.json --part 1")) {
+                assertThat(first.awaitExit()).as(first.output()).isIn(0, 2);
+                assertThat(second.awaitExit()).as(second.output()).isIn(0, 2);
+            }
+        }
+        try (Command sum = weft("bench-sum " + scratch + "/0.json " + scratch + "/1.json")) {
+            assertThat(sum.awaitExit()).as(sum.output()).isIn(0, 2);
+            assertThat(sum.output()).contains("Every counter is right", "40 plans/s");
+        }
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 public final class Counters {
     private Counters() {}
 
-    static void write(Path file, long[] values) throws IOException {
+    public static void write(Path file, long[] values) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
         bytes.asLongBuffer().put(values);
         Files.write(file, bytes.array());

@@ -29,6 +29,14 @@ public final class Driver {
                     tally.write(file(request));
                     yield true;
                 }
+                case POST -> {
+                    planner.post(Objects.requireNonNull(request.key()), Counters.read(file(request)));
+                    yield true;
+                }
+                case AWAIT -> {
+                    Counters.write(file(request), planner.await(Objects.requireNonNull(request.key())));
+                    yield true;
+                }
             };
             channel.send(answer);
         }

@@ -17,4 +17,14 @@ public interface Planner {
     default void makeQuote(int quote) {
         throw new UnsupportedOperationException("no peak");
     }
+
+    /** Leaves numbers for the drivers on other machines. */
+    default void post(String key, long[] numbers) {
+        throw new UnsupportedOperationException("no other machines");
+    }
+
+    /** Waits until a driver has posted under the key. */
+    default long[] await(String key) throws InterruptedException {
+        throw new UnsupportedOperationException("no other machines");
+    }
 }

@@ -34,7 +34,7 @@ public final class Tally {
         }
     }
 
-    void write(Path file) throws IOException {
+    public void write(Path file) throws IOException {
         Counters.write(file, counts);
     }
 

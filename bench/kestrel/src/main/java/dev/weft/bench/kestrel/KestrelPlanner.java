@@ -49,4 +49,14 @@ public final class KestrelPlanner implements Planner {
     public void makeQuote(int quote) {
         Quote.numbered(quote).openRequests();
     }
+
+    @Override
+    public void post(String key, long[] numbers) {
+        Weft.get(Mailbox.class, key).post(numbers);
+    }
+
+    @Override
+    public long[] await(String key) throws InterruptedException {
+        return Weft.get(Mailbox.class, key).await();
+    }
 }

@@ -2,6 +2,7 @@ package dev.weft.peers.hazelcast;
 
 import dev.weft.bench.Bench;
 import dev.weft.bench.LoadOptions;
+import dev.weft.bench.Part;
 import dev.weft.bench.Schedule;
 import dev.weft.bench.load.Profile;
 import dev.weft.local.Scratch;
@@ -48,7 +49,7 @@ public final class Comparison implements Callable<Integer> {
             try (Scratch scratch = new Scratch("weft-peer-");
                     HazelcastTestbed testbed = new HazelcastTestbed(scratch.dir())) {
                 testbed.start(nodes);
-                return new Bench(testbed, load, 0, Schedule.QUIET)
+                return new Bench(testbed, load, 0, Part.WHOLE, Schedule.QUIET)
                         .run(scratch.dir())
                         .conclude(System.out);
             }

@@ -8,7 +8,7 @@ assigned. An independent reading could not decode names such as `Casualties`, `V
 
 | option | verdict |
 | --- | --- |
-| Move the files, and make public what the compiler asks for | Tried as a dry run. About 110 fields were then assigned from other packages, and the cycles stayed |
+| Move the files, and make public what the compiler asks for | Tried as a dry run. About a hundred fields were then assigned from other packages, and the cycles stayed |
 | One interface for each pair of parts | Not built. Once the parts were ordered, only about fifteen calls went upward |
 | **Order the parts, pass each its collaborators, and list the upward calls in one place** | Chosen: `Wiring` and `Upcalls` |
 | Let each protocol attach its own data to a segment, by key | Not built. It costs an array and a cast on every call. Rare data is in the protocol's own map instead |
@@ -37,7 +37,7 @@ assigned. An independent reading could not decode names such as `Casualties`, `V
 - The first split gave each segment five new objects. A plan makes eight segments, and `peak` parks 240,000. The two parts that most threads never use are
   now one shared empty instance until they are needed.
 - A script that rewrites by pattern drops what was added to a method since it was written. It lost a scheduler hint and a change to the stack check,
-  and both compiled. Reading the diff of the same files since the script's base found them.
+  and both compiled. Reading the diff of the same files since the script's base found them before they were merged.
 - A field changed from a nullable link to a final container. A test that waited for it to be null still compiled, and hung.
 
 ## What is still awkward

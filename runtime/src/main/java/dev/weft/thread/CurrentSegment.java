@@ -11,7 +11,10 @@ import dev.weft.thread.state.ThreadSegments;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Ties each Java thread to its segment, and stops it when it is dead, too deep or has had its turn. */
+/**
+ * Finds the calling Java thread's segment, and makes one for an application's thread at its first use. It also serves
+ * the <em>polls</em> that woven code makes in loops, which stop a dead thread and make a busy one yield.
+ */
 final class CurrentSegment {
 
     private static final ScopedValue<Boolean> ASIDE = ScopedValue.newInstance();

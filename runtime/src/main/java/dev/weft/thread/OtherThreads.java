@@ -4,7 +4,6 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
@@ -28,8 +27,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a thread does to other threads, as {@link Threads} describes it. Each method may block, and runs without the
- * lock.
+ * Starts, interrupts and joins other threads for the calling one. Each method may block, and runs without the lock.
  */
 final class OtherThreads {
     private final ThreadRuntime runtime;

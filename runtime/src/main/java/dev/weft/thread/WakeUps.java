@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives one incarnation's {@link TimerScheduler} its threads and its shards' keys. */
+/**
+ * Connects the {@link TimerScheduler} to one incarnation: it starts the threads that fire timers, and reads and writes
+ * the stored keys that say which objects have a timer due.
+ */
 final class WakeUps implements TimerHost {
     final TimerScheduler scheduler;
 

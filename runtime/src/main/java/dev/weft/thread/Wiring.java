@@ -80,8 +80,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the parts of one incarnation's thread runtime, lowest first, and passes each message, view and tick to the
- * parts that it concerns. It has no logic of its own, and no part knows it. Where a part must call one that is built
- * later, it does so through a function or through {@link Upcalls}, and all those calls are at the end of this class.
+ * parts that it concerns. It has no logic of its own, and no package below knows it. Where a part must call one that is
+ * built later, it does so through a function or through {@link Upcalls}, and all those calls are at the end of this
+ * class.
  */
 final class Wiring implements Upcalls {
     final LocalMember local;

@@ -11,7 +11,10 @@ import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
-/** Takes threads into objects: to the body, the monitor and a new frame. */
+/**
+ * Takes a thread into an object on its owner. That has up to three parts: the body is loaded or constructed if it is
+ * not in the heap, the monitor is taken if the method is synchronized, and a frame is made.
+ */
 public final class Entries {
     /** The object has not been made, or has been deleted. */
     static final class Absent extends RuntimeException {

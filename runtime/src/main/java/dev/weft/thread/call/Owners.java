@@ -10,7 +10,11 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.Predicate;
 
-/** Finds the member that can perform an operation. */
+/**
+ * Finds the member that must perform an operation. That is the one on which the thread holds the object's monitor, or
+ * else the one that has the object on loan, or else the primary of its shard. While there is none, as in a failover,
+ * the thread waits.
+ */
 public final class Owners {
     /** How long newcomers give a contended, borrowed object to fall idle and go home. */
     private static final long COURTESY_NANOS = 50 * Limits.MILLI;

@@ -4,7 +4,10 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.Deps;
 import java.util.Arrays;
 
-/** The records whose fate a peer will send unasked, as {@link SaveNotices} has it. It only spares questions. */
+/**
+ * The records of which a peer has promised to say whether they were saved; see {@link SaveNotices}. Nobody need ask
+ * about those until the notice is late. A mistake here costs only time.
+ */
 final class ExpectedNotices {
     /**
      * A notice that has not come by now is given up. Links lose nothing, so only a fault makes it worth asking. Under

@@ -2,7 +2,9 @@ package dev.weft.thread.causality;
 
 import dev.weft.thread.base.Limits;
 
-/** Guesses whether a message to a peer would share its packet with others. It only steers. */
+/**
+ * Guesses whether a message to a peer would share its packet with others. A wrong guess costs only time.
+ */
 final class LinkUse {
     /** A link that has carried a head this recently is likely to carry another soon. */
     private static final long BUSY_NANOS = 20 * Limits.MILLI;

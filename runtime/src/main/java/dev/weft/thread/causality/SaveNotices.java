@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Sends the news of saves after the threads. Whoever hands a head with open dependencies to a peer owes that peer a
- * notice once they are decided, and learns their fate from its own shards and from the notices that it is owed. So
- * nobody asks a primary unless a notice is late, and a node's traffic follows its calls, not the cluster's size.
+ * Tells a peer when the records that a thread brought it have been saved or lost.
+ *
+ * <p>A member that sends a head with dependencies owes the receiver a <em>notice</em> of them. It learns their fate
+ * from its own shards, and from the notices that it is owed in turn. So nobody asks a primary unless a notice is late,
+ * and a node's traffic follows its calls, not the cluster's size.
  *
  * <p>A notice waits only for those that were owed before it, so notices cannot wait for each other in a ring.
  */

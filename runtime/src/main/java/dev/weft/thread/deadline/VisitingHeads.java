@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The segments of other members' threads that have the head. Most segments on a node only wait for a call to return,
- * and a look at one of those is a cache miss for nothing.
+ * The segments that have their thread's head here, and whose origin is another member. {@link Heartbeats} looks only at
+ * these, since most segments on a node just wait for a call to return.
  */
 final class VisitingHeads {
     private final List<ThreadSegment> segments = new ArrayList<>();

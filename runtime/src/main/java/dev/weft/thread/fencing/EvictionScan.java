@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the threads that an eviction kills, for {@link Fencing}. There may be tens of thousands, so the search goes in
+ * Finds the threads that an eviction kills, for {@link Fencing}. There may be tens of thousands, so it uses a
  * {@link SlicedScan}.
  *
  * <p>For a thread that has not been reached yet, it is as if the view were late: the member does not report that epoch

@@ -3,7 +3,10 @@ package dev.weft.thread.head;
 import dev.weft.model.Ref;
 import org.jspecify.annotations.Nullable;
 
-/** An operation that a thread has begun, as far as its time limit is concerned. */
+/**
+ * An operation that a thread has begun on this member and not finished. It has what the time limit on the call needs to
+ * know.
+ */
 public abstract class PendingCall {
     public final Ref ref;
 

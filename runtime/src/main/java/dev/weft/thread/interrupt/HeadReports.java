@@ -16,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a thread's {@linkplain Trackers tracker} where its head has come to rest, so that an interrupt need not follow
- * the calls.
+ * Tells a thread's {@linkplain Trackers tracker} on which member its head has stayed for a while, so that an interrupt
+ * need not follow the calls.
  *
  * <p>Reports only make interrupts cheaper, and no promise rests on them. So a head that moves or waits in the runtime
  * makes none, and nor does any head while its member is overloaded. A thread that parks once costs one packet.

@@ -1,4 +1,6 @@
 package dev.weft.thread.jvm;
 
-/** What one thread can see of another. */
+/**
+ * What {@link Thread#getState} and {@link Thread#isInterrupted} give for a logical thread, as its head sees it.
+ */
 public record ThreadStatus(Thread.State state, boolean interrupted) {}

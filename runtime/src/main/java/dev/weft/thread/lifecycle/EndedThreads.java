@@ -5,7 +5,10 @@ import dev.weft.thread.state.Lifetime;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** How an origin's last threads ended. Flat arrays, so that a busy client's collector has nothing to copy. */
+/**
+ * How the last threads of this origin ended, for joins that come late. It uses flat arrays, so that a busy client's
+ * collector has nothing to copy.
+ */
 final class EndedThreads {
     static final int REMEMBERED = 1 << 17;
 

@@ -19,7 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** This member's open questions to the origins of other threads. */
+/**
+ * Asks the origin of another thread how that thread ended, or whether it is alive, and keeps each question until it is
+ * answered. If the origin is evicted, the view gives the answer instead. {@link Origin} is the side that answers.
+ */
 public final class Joins {
     /** Completes with the origin's reply, or with a {@link ThreadFailedError} if this member is expelled first. */
     public record Query(long number, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}

@@ -12,7 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** A thread from start to end, as its origin sees it; or the end of another process's thread. */
+/**
+ * A thread from start to end, as its origin sees it. The thread is <em>started</em> if the runtime made it, as for
+ * {@code Weft.start}, and <em>ordinary</em> if it is a Java thread of the application's that has made a call. An
+ * instance may also hold just the end of another process's thread.
+ */
 public final class Lifetime implements Outcome {
     /** A join from another process, or from this one by ID. */
     public record Joiner(long member, long query, boolean wantsResult) {}

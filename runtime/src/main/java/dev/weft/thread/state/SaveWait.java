@@ -1,7 +1,8 @@
 package dev.weft.thread.state;
 
 /**
- * One segment's wait until some records are saved, or one of them is lost. It counts while the segment refers to it.
+ * One segment's wait until some records are saved, or one of them is lost. The wait is over, or given up, once the
+ * segment no longer refers to it.
  */
 public final class SaveWait {
     public final ThreadSegment segment;

@@ -17,11 +17,13 @@ public class Mailbox {
     }
 
     public synchronized long[] await() throws InterruptedException {
-        if (message == null) {
-            wait(TimeUnit.MINUTES.toMillis(PATIENCE_MINUTES));
-        }
-        if (message == null) {
-            throw new IllegalStateException("another part of the run was silent for " + PATIENCE_MINUTES + " minutes");
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(PATIENCE_MINUTES);
+        while (message == null) {
+            long left = deadline - System.nanoTime();
+            if (left <= 0) {
+                throw new IllegalStateException("another part was silent for " + PATIENCE_MINUTES + " minutes");
+            }
+            wait(TimeUnit.NANOSECONDS.toMillis(left) + 1);
         }
         return message;
     }

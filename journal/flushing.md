@@ -45,3 +45,14 @@ spaced out there. The guess that fewer acknowledgements would show was wrong.
 written was tried first. It let a cold node take everything at once under a light or read-only load, which the simulation
 caught. A fixed wait would add half a minute to every restart in a small cluster, which needs the node's help most. So the wait
 grows with the number of nodes. Neither it nor the rest between a copy's chunks has been tuned on real machines.
+
+## The faster backup
+
+On 100 machines a save took 4 ms on a quiet node, and 20 to 35 ms if its own machine or its first backup's was full. That backup's flushes also kept its machine
+full. So a primary now times its flushes, and uses the other backup if that is a quarter faster. One that is not used is tried again within a second or so.
+
+Switched off and on in one run at 7,700 plans a second, the choice took the mean flush from 6.3 to 5.6 ms, hedges from 1,720 to 1,250 a second, and p50 from 112 to 103 ms.
+The first version forgot a slow answer too slowly: after one stall of 500 ms it would have avoided that backup for minutes. The third copy's messages are now
+twice as far apart, which by their count saves under one frame in 34; that was not timed alone.
+
+Moving primaries off full machines was not built. The fullest machines were as often slow ones as those with hot keys.

@@ -187,3 +187,59 @@ the figures from one machine. `docs/scale.md` has the result.
   The run at 4,000 used signals, sent by each machine's own clock.
 
 Not tried: datagrams, which save the floor a sixth of its CPU; sharing connections or leases between a machine's nodes; and a second set of machines for the final code.
+
+## The fifth round
+
+The goal was a p50 within twice the floor's 25 ms. We started from 240 to 290 ms. These are windows of 20 to 60 s at 7,700 plans a second, with 300,000 objects
+and message counters patched in, all on one set of machines.
+
+A machine's time went to the tunnel and its kernel threads (about 9 ms a plan), to the nodes' own code (4.6) and to commits (2.8). A frame cost a node
+135 µs of user time, seven times what it costs on one large machine, with a flat profile. So the code was cold in the caches, and its size mattered.
+
+| change | p50, ms | machines' CPU a plan | kept |
+| --- | --- | --- | --- |
+| none: the quick compiler only | 240 to 290 | 18.2 to 18.6 | |
+| `SCHED_BATCH` for the nodes | the same | | no |
+| two nodes pinned to each core | 270 to 550 | | no |
+| no wait before a call, with notices instead; the same with batches of 40 ms | 440 to 790; 420 to 940 | 17.9; 17.4 | no |
+| both compilers, once warm | 155 | 16.8 | see below |
+| and flushes to [the faster backup](flushing.md#the-faster-backup), with other changes of that hour | 103 | 16.9 | yes |
+| the same without the choice of backup | 112 | 16.8 | |
+| the same with no wait before a call, while code was being compiled again | 150 to 250 | 17.8 | no |
+
+**The optimising compiler had been dropped on bad evidence.** Its one earlier trial had a bug that hid the gain. Its real price is at the start: about 60 s of
+a machine's CPU, which overloaded a cold cluster for 90 s even at the lowest priority. We gave different machines different options in one run, and
+divided each one's user time by its tunnel's, which stands for its traffic and its speed.
+
+| options | compiling, in the first 140 s | running, at the end |
+| --- | --- | --- |
+| the usual ones | 5.9 | 0.77 |
+| **little inlining** (`conf/crowded.options`) | 2.8 | 0.83 |
+| thresholds eight times higher | 1.8, and far from done | 1.06 |
+| fewer counter overflows | 3.4, and far from done | 0.82 |
+
+With the quick compiler alone, in another run, running cost 0.99; with the serial collector 0.90, with less inlining 1.25, and with more 1.07.
+One trial of eager compiling was void, since an option that names the class cache turns the cache off.
+
+**A hot node that once fell behind never recovered,** three times, with 45,000 calls queued and 55 served a second. It had two causes.
+
+- Every call that had queued for 60 ms reported its place to two trackers, which took half of what the node could send. Now only a head at rest reports
+  ([interrupts](interrupts.md)). The ready threads also got at most 10 ms for each turn of the loop, however long that took.
+- Each hand-over of the lock walked all threads that had begun to enter while the object was being saved ([call path](call-path.md)).
+
+Admission did not slow the starts meanwhile. We think that the node's reports came in bursts, which it forgets within 50 ms; that was not confirmed.
+
+**Part of the latency was the benchmark's.** One client machine sent the whole load, and its tunnel was 80% busy. A TCP connect from it took 17 ms at the
+median and 54 at p99, against 1.8 and 18 from an idle machine. A timed plan crosses that twice, and a cancel once. The floor has no client. Every earlier figure
+on this page includes that queue. `bench --parts` now spreads one region over several machines.
+
+Dropped on paper:
+
+| idea | why |
+| --- | --- |
+| Datagrams | They save the floor TCP's acknowledgements only because it sends none. Two given nodes exchange a frame every 1.3 s, so ours would rarely find a ride, and one from user space costs three times the kernel's |
+| Every frame carries each node's saved position, in place of waits and notices | It reaches the floor's number of frames. But news would take about 50 ms, in which a hot object gathers 100 to 200 dependencies, stored with every value downstream. Its size grows with the cluster |
+| The backup tells the callee, or sends the call on | The first adds frames. The second gains the floor a tenth, and needs links that pass through a third node |
+| Fewer routine probes | It gains 1% of the frames, and finds a dead proxy four times later |
+
+What remains is the design's: a plan takes about 35 hops in turn, half of them to backups and back, where the floor takes 18.

@@ -28,6 +28,7 @@ class CrashTest {
     private static final AtomicLong STEPS = new AtomicLong();
 
     private static final Semaphore LIBRARY = new Semaphore(0);
+    private static final Semaphore HANDLER = new Semaphore(0);
 
     /** A thread that has written under the first box's lock, and whose head is on the third box's node. */
     private record Chain(Box held, Box middle, Box head, LogicalThread<Object> thread, long token) {
@@ -188,7 +189,7 @@ class CrashTest {
                     return 0L;
                 }));
             } finally {
-                LIBRARY.acquireUninterruptibly();
+                HANDLER.acquireUninterruptibly();
             }
         }));
         arrived.awaitCount(1);
@@ -197,11 +198,14 @@ class CrashTest {
         Faults.kill(node);
         assertFailsInTime(thread, killedAt);
 
+        assertThat(outer.call(() -> HANDLER.hasQueuedThreads()))
+                .as("the handler is stuck")
+                .isTrue();
         long calledAt = System.nanoTime();
         assertFailsInTime(Weft.start(held::count), calledAt);
         assertThat(arrived.count()).isOne();
         outer.call(() -> {
-            LIBRARY.release();
+            HANDLER.release();
             return true;
         });
         assertThat(retrying(held::count)).isZero();

@@ -72,6 +72,8 @@ Three more changes came with it.
 - **Heads are reported sooner after a lengthy failover.** With eleven JVMs on two cores a barrier took 3 s. Two threads then got through and parked,
   but failed before the next heartbeat could name them.
 
+With all of these, the same check had no late error in 1,447, and the slowest took 4.1 s. That is one run, and one of two runs without them had none either.
+
 **What cannot be told apart.** One-way delays cannot be measured without a common clock. So a few slow hops look the same whether
 packets are lost or a core is full, and only the members' own ticks can tell. We chose to spare threads: while any member with an origin's
 threads is busy, that origin's errors depend on evictions. In a large cluster near its limit that is most of the

@@ -92,3 +92,19 @@ first minute is when such a cluster has least to spare.
 - The first trial of a higher priority raised only the first carrier. A cold process replaces its leader often, so it measured nothing.
 - JDK 25.0.3 runs a cache's classes even after their jar has changed. So `bin/launch` names the cache's folder for a checksum
   of all that went into it.
+
+## Replayed profiles crash the JVM
+
+A trial of the release killed a client with `SIGSEGV` in four runs of four. The quick compiler was reading a profile's list of receiver classes
+(`ciReceiverTypeData::translate_receiver_data_from`), 11 s after about a hundred classes had been unloaded.
+
+| options of that client | crashes |
+| --- | --- |
+| the defaults, with the cache's profiles | 4 of 4 |
+| `-XX:-AOTReplayTraining` | 0 of 3 |
+| `-XX:-ClassUnloading` | 0 of 2 |
+
+We infer that a profile from the cache keeps a class that has been unloaded; we did not find that in the JVM's source. No node was seen to crash, but nodes
+replayed profiles and unload classes in the same way. Keeping all classes would have kept the speed, but an application that generates classes would then fill its
+memory. So no process that goes on profiling replays them, and the gains that this entry and [surviving a kill](surviving-a-kill.md) credit to profiles are given up. A
+process with the quick compiler alone writes to no profile, and still uses the list of methods. The training run still records full profiles, which it no longer needs.

@@ -35,7 +35,8 @@ class PrepareTest {
         for (Role role : List.of(Role.NODE, Role.CLIENT, Role.CONTROLLER, Role.TOOL)) {
             assertThat(classLog(weft, role, "-Xmx1g")).as(role.toString()).contains(CACHED);
         }
-        assertThat(flags(weft, Role.NODE)).containsPattern("AOTReplayTraining += true");
+        assertThat(flags(weft, Role.NODE)).containsPattern("AOTReplayTraining += false");
+        assertThat(flags(weft, Role.CLIENT)).containsPattern("AOTReplayTraining += false");
         assertThat(flags(weft, Role.NODE, "-XX:TieredStopAtLevel=1")).containsPattern("AOTCompileEagerly += true");
         assertThat(flags(weft, Role.NODE, "-XX:-TieredCompilation")).containsPattern("AOTReplayTraining += false");
         assertThat(classLog(weft, Role.TOOL, "-Xshare:off")).contains(FROM_JAR);

@@ -45,7 +45,9 @@ assigned. An independent reading could not decode names such as `Casualties`, `V
 - The classes on the call path have six to eight collaborators, not two or three. A call does touch that many protocols. Grouping them would only add
   a class that reaches others, and each method under a call adds to every parked stack.
 - `ThreadRuntime` finds the parts of a segment's incarnation by casting its `Upcalls` to `Wiring`. Old threads must unwind against their old parts, and a
-  second reference would be in every segment.
-- `ThreadSegment`, `ResidentObject` and `Frame` refer to each other, so they share a package. `Frame` has public fields, since woven code sets them.
+  second reference would be in every segment. The cast gives only `CallParts` or `ThreadParts`. A facade with a method for each use would be narrower,
+  but would add a method to every parked stack.
+- `ThreadSegment`, `ResidentObject` and `Frame` refer to each other, so they share a package. A frame's marks are public fields, since woven code sets them.
+  Its `paused`, `log` and `unsaved` cannot be one state field: its thread pauses without the lock while a saver changes the other two.
 - In `api`, the package `dev.weft` and its `spi` name each other: the static methods of `Weft` call a backend whose methods return the API's types.
   Breaking that would move public names.

@@ -8,13 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.weft.member.Member;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -63,17 +61,27 @@ class ArchitectureTest {
         assertThat(upwardReferences(ROOT + "thread.", THREAD_LAYERS)).isEmpty();
     }
 
-    /** Woven code sets a frame's marks and reads the barrier's flag directly, since it does so at every store. */
+    /** The hooks of woven code set a frame's marks and read the barrier's flag directly, at every access. */
     @Test
     void theThreadRuntimesStateChangesOnlyThroughMethods() {
-        Set<String> usedByWovenCode = Set.of("Frame", "WriteBarrier");
-        Stream<JavaField> open = RUNTIME.stream()
+        Stream<String> open = RUNTIME.stream()
                 .filter(type -> type.getName().startsWith(ROOT + "thread."))
-                .filter(type -> !usedByWovenCode.contains(type.getSimpleName()))
                 .flatMap(type -> type.getFields().stream())
                 .filter(field -> field.getModifiers().contains(JavaModifier.PUBLIC)
-                        && !field.getModifiers().contains(JavaModifier.FINAL));
-        assertThat(open.map(JavaField::getFullName)).isEmpty();
+                        && !field.getModifiers().contains(JavaModifier.FINAL))
+                .map(field -> field.getOwner().getSimpleName() + "." + field.getName());
+        assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
+                Frame.running Frame.written Frame.reached Frame.filled Frame.glanced Frame.read Frame.hasRead
+                Frame.keepsPart WriteBarrier.armed
+                """));
+    }
+
+    @Test
+    void nobodyReachesThePartsThroughTheWiringsFields() {
+        JavaClass wiring = RUNTIME.get(ROOT + "thread.Wiring");
+        assertThat(wiring.getFieldAccessesToSelf())
+                .isNotEmpty()
+                .allSatisfy(access -> assertThat(access.getOriginOwner()).isEqualTo(wiring));
     }
 
     private static List<String> upwardReferences(String parent, List<String> layers) {

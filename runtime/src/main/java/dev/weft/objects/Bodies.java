@@ -104,7 +104,7 @@ final class Bodies implements Application {
             if (operation == null) {
                 return id == TimerCalls.FIRE ? space.timers.serve(frame, in) : Messages.noSuchOperation();
             }
-            frame.method = operation.method;
+            frame.setMethod(operation.method);
             @Nullable Object[] arguments = messages.arguments(in);
             Dispatch.exposeFor(operation);
             Contexts contexts = space.contexts;

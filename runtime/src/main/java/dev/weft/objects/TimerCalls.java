@@ -75,7 +75,7 @@ final class TimerCalls {
 
     /** The owner's side, which holds the monitor. It reads what follows the request's ID. */
     byte[] serve(Frame frame, In request) {
-        frame.method = Identity.require(frame.body()).type.timerMethod;
+        frame.setMethod(Identity.require(frame.body()).type.timerMethod);
         boolean failedBefore = request.bool();
         List<WakeUp> wakeUps = new ArrayList<>();
         while (request.remaining() > 0) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CurrentIncarnation {
     private final Loop loop;
-    private final List<Thread> awaitingSite = new ArrayList<>();
+    private final List<Thread> awaitingJoin = new ArrayList<>();
     private @Nullable Wiring wiring;
     private boolean closed;
     private String lastExpulsion = "this process has not joined the cluster";
@@ -27,7 +27,7 @@ final class CurrentIncarnation {
 
     void begin(Wiring joined) {
         wiring = joined;
-        awaitingSite.forEach(LockSupport::unpark);
+        awaitingJoin.forEach(LockSupport::unpark);
     }
 
     void end(String reason) {
@@ -40,7 +40,7 @@ final class CurrentIncarnation {
     void close() {
         closed = true;
         end("this process has left the cluster");
-        awaitingSite.forEach(LockSupport::unpark);
+        awaitingJoin.forEach(LockSupport::unpark);
     }
 
     @Nullable
@@ -54,25 +54,34 @@ final class CurrentIncarnation {
         }
     }
 
+    /** As {@link #await}. */
+    <T> T awaitThreadParts(Function<ThreadParts, T> action) {
+        return await(Wiring::threadParts, action);
+    }
+
     /** Runs the action under the lock, waiting for the member to rejoin if it has to. Call without the lock. */
     <T> T await(Function<Wiring, T> action) {
+        return await(Function.identity(), action);
+    }
+
+    private <P, T> T await(Function<Wiring, P> parts, Function<P, T> action) {
         try (var _ = loop.lock()) {
             if (wiring != null) {
-                return action.apply(wiring);
+                return action.apply(parts.apply(wiring));
             }
         }
         Thread thread = Thread.currentThread();
         long deadline = loop.nanoTime() + Limits.REJOIN_NANOS;
         boolean interrupted = false;
         try (var _ = loop.lock()) {
-            awaitingSite.add(thread);
+            awaitingJoin.add(thread);
             loop.schedule(Limits.REJOIN_NANOS, () -> LockSupport.unpark(thread));
         }
         try {
             while (true) {
                 try (var _ = loop.lock()) {
                     if (wiring != null) {
-                        return action.apply(wiring);
+                        return action.apply(parts.apply(wiring));
                     }
                     if (closed || loop.nanoTime() - deadline >= 0) {
                         throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);
@@ -83,7 +92,7 @@ final class CurrentIncarnation {
             }
         } finally {
             try (var _ = loop.lock()) {
-                awaitingSite.remove(thread);
+                awaitingJoin.remove(thread);
             }
             if (interrupted) {
                 thread.interrupt();

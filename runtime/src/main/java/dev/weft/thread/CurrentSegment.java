@@ -37,7 +37,7 @@ final class CurrentSegment {
     @Nullable
     ThreadSegment get() {
         ThreadSegment segment =
-                VirtualThreads.gateOf(Thread.currentThread()) instanceof ThreadSegment own && own.local.loop == loop
+                VirtualThreads.gateOf(Thread.currentThread()) instanceof ThreadSegment own && own.loop() == loop
                         ? own
                         : ordinary.get();
         return segment == null || segment.isAside() ? null : segment;
@@ -75,7 +75,7 @@ final class CurrentSegment {
             throw new RefusedError("Code that carries a thread's context or records its spans cannot use Weft.");
         }
         long askedNanos = loop.nanoTime();
-        ThreadSegment attached = current.await(wiring -> wiring.origin.attach());
+        ThreadSegment attached = current.awaitThreadParts(here -> here.origin().attach());
         attached.calls.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
         ordinary.set(attached);
         ThreadSegments.attached(Thread.currentThread(), attached);
@@ -100,7 +100,7 @@ final class CurrentSegment {
             Death death = segment.death();
             if (death == null) {
                 // Mostly the flag is up for another thread's slice. Every spinner comes here then, so take no lock.
-                boolean held = segment.local.hasLeaseLapsed() || segment.mustKeepOut();
+                boolean held = segment.hasLeaseLapsed() || segment.mustKeepOut();
                 if (held && (segment.frame() != null || segment.callChain().size() > 0)) {
                     segment.await(() -> true);
                 }

@@ -26,11 +26,11 @@ public final class JavaThreads {
             return null;
         }
         CompletableFuture<ThreadStatus> status;
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             if (segment.thread() != thread || segment.death() != null || !thread.isAlive()) {
                 return null;
             }
-            status = Wiring.of(segment).interrupts.requests.ask(segment);
+            status = ThreadParts.of(segment).interrupts().requests.ask(segment);
         }
         return status.join();
     }
@@ -46,7 +46,7 @@ public final class JavaThreads {
             return;
         }
         CompletableFuture<Void> over = new CompletableFuture<>();
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             if (segment.hasHead()
                     || segment.calls.outcall() == null
                     || segment.thread() != thread
@@ -54,8 +54,8 @@ public final class JavaThreads {
                 thread.interrupt();
                 return;
             }
-            Loop.Timer limit = segment.local.loop.schedule(HeadRequests.ANSWER_NANOS, () -> over.complete(null));
-            var _ = Wiring.of(segment).interrupts.follow(segment).whenComplete((_, _) -> {
+            Loop.Timer limit = segment.loop().schedule(HeadRequests.ANSWER_NANOS, () -> over.complete(null));
+            var _ = ThreadParts.of(segment).interrupts().follow(segment).whenComplete((_, _) -> {
                 limit.cancel();
                 over.complete(null);
             });
@@ -69,11 +69,11 @@ public final class JavaThreads {
             Permits.give(thread);
             return;
         }
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             if (segment.hasHead() || segment.thread() != thread || segment.death() != null) {
                 Permits.give(thread);
             } else {
-                Wiring.of(segment).interrupts.requests.receive(ToHead.unpark(segment.id));
+                ThreadParts.of(segment).interrupts().requests.receive(ToHead.unpark(segment.id));
             }
         }
     }

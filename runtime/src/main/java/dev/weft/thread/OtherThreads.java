@@ -60,9 +60,9 @@ final class OtherThreads {
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            Function<Wiring, Lifetime> start = wiring -> making.at(wiring.origin, tried);
-            Optional<Lifetime> started = current.await(wiring ->
-                            wiring.origin.admits() ? Optional.of(start.apply(wiring)) : Optional.<Lifetime>empty())
+            Function<ThreadParts, Lifetime> start = here -> making.at(here.origin(), tried);
+            Optional<Lifetime> started = current.awaitThreadParts(here ->
+                            here.origin().admits() ? Optional.of(start.apply(here)) : Optional.<Lifetime>empty())
                     .or(() -> startInTurn(asked, start, needsNoRoom));
             if (started.isPresent()) {
                 return started.get();
@@ -77,12 +77,12 @@ final class OtherThreads {
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
     private Optional<Lifetime> startInTurn(
-            long askedNanos, Function<Wiring, Lifetime> start, BooleanSupplier needsNoRoom) {
+            long askedNanos, Function<ThreadParts, Lifetime> start, BooleanSupplier needsNoRoom) {
         StartQueue.Ticket ticket = null;
         try {
             ThreadSegment segment = runtime.segment();
-            ticket = Wiring.of(segment).origin.waiting
-            .new Ticket(segment, askedNanos, () -> start.apply(Wiring.of(segment)));
+            ticket = ThreadParts.of(segment).origin().waiting
+            .new Ticket(segment, askedNanos, () -> start.apply(ThreadParts.of(segment)));
             segment.await(ticket.orAtOnceIf(needsNoRoom));
         } catch (ThreadFailedError e) {
             if (ticket == null || ticket.lifetime() == null) {
@@ -97,41 +97,41 @@ final class OtherThreads {
         Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Deps.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
-        awaitAnswer(current.await(wiring -> wiring.interrupts.send(thread, unsaved)));
+        awaitAnswer(current.awaitThreadParts(here -> here.interrupts().send(thread, unsaved)));
     }
 
     /** All that the segment may have seen of records that are not saved yet. A dead thread has no effect on others. */
     private Deps unsavedOf(ThreadSegment segment) {
         Frame frame = segment.frame();
         if (frame != null) {
-            Wiring.of(segment).loans.awaitStamp(segment, frame.resident);
+            ThreadParts.of(segment).loans().awaitStamp(segment, frame.resident);
         }
         try (var _ = loop.lock()) {
             segment.checkAlive();
             Deps seen = segment.deps().union(segment.inherited());
             return (frame == null ? seen : seen.union(frame.resident.deps()).union(frame.resident.runningDeps()))
-                    .filter(Wiring.of(segment).saveTracker.unsaved);
+                    .filter(ThreadParts.of(segment).saveTracker().unsaved);
         }
     }
 
     boolean isAlive(ThreadId thread) {
         beforeActingOnAnother();
         awaitViewOf(thread);
-        return awaitAnswer(
-                        current.await(wiring -> wiring.joins.ask(thread, true)).reply())
+        return awaitAnswer(current.awaitThreadParts(here -> here.joins().ask(thread, true))
+                        .reply())
                 .yes();
     }
 
     Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
         beforeActingOnAnother();
         awaitViewOf(thread);
-        Wiring here = current.await(wiring -> wiring);
+        ThreadParts here = current.awaitThreadParts(parts -> parts);
         Joins.Query query = null;
         try {
             Lifetime own;
             try (var _ = loop.lock()) {
-                own = thread.origin() == here.local.self ? here.origin.find(thread) : null;
-                query = own == null ? here.joins.ask(thread, false) : null;
+                own = thread.origin() == here.local().self ? here.origin().find(thread) : null;
+                query = own == null ? here.joins().ask(thread, false) : null;
             }
             if (query == null) {
                 Objects.requireNonNull(own).await(nanos);
@@ -147,7 +147,7 @@ final class OtherThreads {
         } finally {
             if (query != null) {
                 try (var _ = loop.lock()) {
-                    here.joins.cancel(query);
+                    here.joins().cancel(query);
                 }
             }
         }
@@ -155,7 +155,8 @@ final class OtherThreads {
 
     boolean isBusy(long member) {
         awaitViewOf(new ThreadId(member, 0));
-        return awaitAnswer(current.await(wiring -> wiring.joins.askBusy(member)).reply())
+        return awaitAnswer(current.awaitThreadParts(here -> here.joins().askBusy(member))
+                        .reply())
                 .yes();
     }
 
@@ -172,12 +173,13 @@ final class OtherThreads {
      * still has its lease after this long has seen every such view, so then the origin never was.
      */
     private void awaitViewOf(ThreadId thread) {
-        if (current.await(here -> here.local.view().epoch() < thread.origin())) {
+        if (current.awaitThreadParts(here -> here.local().view().epoch() < thread.origin())) {
             ThreadSegment segment = runtime.segment();
             long deadline = loop.nanoTime() + Limits.FAULT_TIMEOUT_NANOS;
             segment.await(() -> {
                 segment.stall();
-                return segment.local.view().epoch() >= thread.origin() || loop.nanoTime() - deadline > 0;
+                return ThreadParts.of(segment).local().view().epoch() >= thread.origin()
+                        || loop.nanoTime() - deadline > 0;
             });
         }
     }

@@ -107,9 +107,9 @@ public final class SavedStates {
     /** Turns stored values into plain states, once the fate of all that they depend on is known. */
     private List<SavedState> withoutVoidVersions(List<SavedState> stored) {
         ThreadSegment segment = runtime.segment();
-        SaveTracker saveTracker = Wiring.of(segment).saveTracker;
+        SaveTracker saveTracker = ThreadParts.of(segment).saveTracker();
         List<History> histories;
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             histories = stored.stream()
                     .map(value -> History.decode(value.state(), saveTracker.unsaved))
                     .toList();
@@ -118,7 +118,7 @@ public final class SavedStates {
         Deps.Filter open =
                 (shard, stamp) -> saveTracker.unsaved.keeps(shard, stamp) && !saveTracker.lost.keeps(shard, stamp);
         segment.await(() -> saveTracker.decided(segment, all.filter(open)));
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             return IntStream.range(0, stored.size())
                     .mapToObj(i -> new SavedState(
                             stored.get(i).ref(),
@@ -143,7 +143,7 @@ public final class SavedStates {
 
     private Reply ask(Op op, int shard, byte[] payload) {
         ThreadSegment segment = runtime.segment();
-        Reply reply = Wiring.of(segment).calls.perform(segment, op, Ref.of("", Integer.toString(shard)), payload);
+        Reply reply = CallParts.of(segment).calls().perform(segment, op, Ref.of("", Integer.toString(shard)), payload);
         if (reply.kind() == Reply.Kind.FAILED) {
             throw new ThreadFailedError(reply.text());
         }
@@ -151,7 +151,7 @@ public final class SavedStates {
     }
 
     private ShardMap map() {
-        LocalMember local = runtime.segment().local;
+        LocalMember local = ThreadParts.of(runtime.segment()).local();
         try (var _ = local.loop.lock()) {
             return local.view().shards();
         }

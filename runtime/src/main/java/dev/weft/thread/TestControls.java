@@ -39,8 +39,8 @@ public final class TestControls {
     public void awaitUndoing() {
         ThreadSegment self = runtime.segment();
         for (long waited = 0; waited < Limits.STUCK_NANOS * 4; waited += Limits.MILLI) {
-            if (current.await(wiring ->
-                    self.isInside() || wiring.segments.values().stream().noneMatch(TestControls::isDeadOrUndoing))) {
+            if (current.await(
+                    wiring -> self.isInside() || wiring.segments().stream().noneMatch(TestControls::isDeadOrUndoing))) {
                 return;
             }
             self.pause(Limits.MILLI);
@@ -61,9 +61,9 @@ public final class TestControls {
         while (true) {
             awaitUndoing(); // until then a thread that has failed may pass for alive
             // In this order, since a wake-up that stops watching is at work.
-            List<ThreadId> watched = current.await(wiring -> wiring.wakeUps.scheduler.watchedThreads());
+            List<ThreadId> watched = current.await(wiring -> wiring.timers().watchedThreads());
             if (watched.stream().allMatch(runtime::isAlive)) {
-                long next = current.await(wiring -> wiring.wakeUps.scheduler.nextDueIfIdle());
+                long next = current.await(wiring -> wiring.timers().nextDueIfIdle());
                 if (next > clock.nowMillis()) {
                     return next;
                 }

@@ -91,7 +91,7 @@ public final class ThreadRuntime implements Threads {
 
             @Override
             public void leaseRegained() {
-                current.ifPresent(wiring -> wiring.local.wakeStalled());
+                current.ifPresent(Wiring::leaseRegained);
             }
 
             @Override
@@ -127,7 +127,7 @@ public final class ThreadRuntime implements Threads {
 
         @Override
         public byte[] handOver(int shard) {
-            return Objects.requireNonNull(current.get()).loans.handOver(shard);
+            return Objects.requireNonNull(current.get()).handOver(shard);
         }
     }
 
@@ -145,7 +145,7 @@ public final class ThreadRuntime implements Threads {
     public boolean isIdle() {
         Wiring wiring = current.get();
         return wiring == null
-                || wiring.segments.values().stream()
+                || wiring.segments().stream()
                         .noneMatch(segment -> segment.isInside() || segment.monitors.held() != null);
     }
 
@@ -162,7 +162,7 @@ public final class ThreadRuntime implements Threads {
     /** Answers the questions of tools, while this process is a member. */
     public Witness witness() {
         return (query, answer) -> {
-            current.ifPresent(wiring -> wiring.queries.answer(query, answer));
+            current.ifPresent(wiring -> wiring.answer(query, answer));
             return current.get() != null;
         };
     }
@@ -177,12 +177,12 @@ public final class ThreadRuntime implements Threads {
     }
 
     private static Reply perform(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
-        return Wiring.of(segment).calls.perform(segment, op, ref, payload);
+        return CallParts.of(segment).calls().perform(segment, op, ref, payload);
     }
 
     private Reply useMonitor(Op op, Ref ref, byte[] payload) {
         ThreadSegment segment = segment();
-        return Wiring.of(segment).blocks.use(segment, op, ref, payload);
+        return CallParts.of(segment).blocks().use(segment, op, ref, payload);
     }
 
     @Override
@@ -203,7 +203,7 @@ public final class ThreadRuntime implements Threads {
         ThreadSegment segment = prepareCall(target);
         segment.stack.enterCall();
         try {
-            return Wiring.of(segment).taskCalls.call(segment, target, request);
+            return CallParts.of(segment).taskCalls().call(segment, target, request);
         } finally {
             segment.stack.leaveCall();
         }
@@ -226,12 +226,12 @@ public final class ThreadRuntime implements Threads {
     public @Nullable Frame visit(Ref ref, Object body) {
         TaskGroup.refuseIfUndone(ref);
         ThreadSegment segment = segment();
-        return Wiring.of(segment).taskFrames.begin(segment, ref, body);
+        return CallParts.of(segment).taskFrames().begin(segment, ref, body);
     }
 
     @Override
     public void leave(Frame visit) {
-        Wiring.of(visit.segment).taskFrames.end(visit);
+        CallParts.of(visit.segment).taskFrames().end(visit);
     }
 
     @Override
@@ -242,19 +242,19 @@ public final class ThreadRuntime implements Threads {
         ThreadSegment segment = segments.get();
         return segment == null
                 ? TaskGroup.forNewTask(null, joinsConstructor)
-                : Wiring.of(segment).taskCalls.groupsForTask(segment, joinsConstructor);
+                : CallParts.of(segment).taskCalls().groupsForTask(segment, joinsConstructor);
     }
 
     @Override
     public void enter(Ref ref) {
         ThreadSegment segment = segment();
-        Wiring.of(segment).blocks.enter(segment, ref);
+        CallParts.of(segment).blocks().enter(segment, ref);
     }
 
     @Override
     public void exit(Ref ref) {
         ThreadSegment segment = Objects.requireNonNull(segments.get());
-        Wiring.of(segment).blocks.exit(segment, ref);
+        CallParts.of(segment).blocks().exit(segment, ref);
     }
 
     @Override
@@ -267,7 +267,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void signal(Ref ref, boolean all) {
         ThreadSegment segment = segment();
-        Wiring.of(segment).blocks.signal(segment, ref, all);
+        CallParts.of(segment).blocks().signal(segment, ref, all);
     }
 
     @Override
@@ -301,7 +301,7 @@ public final class ThreadRuntime implements Threads {
         ThreadSegment segment = segments.get();
         if (segment != null && segment.death() == null) {
             try {
-                Wiring.of(segment).unlocked.checkpoint(segment);
+                CallParts.of(segment).unlocked().checkpoint(segment);
                 segment.resume();
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(segment.death()).postponeError(); // let it unlock; its next poll or call throws
@@ -316,7 +316,7 @@ public final class ThreadRuntime implements Threads {
             try (var _ = loop.lock()) {
                 segment.ownLocks().count(change);
                 if (segment.locks().held() <= 0) {
-                    Wiring.of(segment).residents.unpinAll(segment);
+                    CallParts.of(segment).residents().unpinAll(segment);
                 }
             }
         }
@@ -336,7 +336,7 @@ public final class ThreadRuntime implements Threads {
     public void expose() {
         Frame frame = frame();
         if (frame != null && !frame.isExposed()) {
-            Wiring.of(frame.segment).causality.expose(frame);
+            CallParts.of(frame.segment).causality().expose(frame);
         }
     }
 
@@ -358,7 +358,7 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void keepWakeUp(WakeUpKey key) {
         ThreadSegment segment = segment();
-        Wiring.of(segment).wakeUps.change(segment, Op.KEEP_WAKE_UPS, List.of(key));
+        CallParts.of(segment).wakeUps().change(segment, Op.KEEP_WAKE_UPS, List.of(key));
     }
 
     @Override

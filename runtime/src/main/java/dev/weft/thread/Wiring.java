@@ -1,5 +1,7 @@
 package dev.weft.thread;
 
+import dev.weft.inspect.Query;
+import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.membership.View;
@@ -75,6 +77,7 @@ import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.state.Upcalls;
 import dev.weft.thread.tools.ThreadQueries;
 import dev.weft.timers.TimerScheduler;
+import java.util.Collection;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -82,26 +85,24 @@ import org.jspecify.annotations.Nullable;
  * Builds the parts of one incarnation's thread runtime, lowest first, and passes each message, view and tick to the
  * parts that it concerns. It has no logic of its own, and no package below knows it. Where a part must call one that is
  * built later, it does so through a function or through {@link Upcalls}, and all those calls are at the end of this
- * class.
+ * class. The rest of this package gets only {@link CallParts} or {@link ThreadParts}.
  */
 final class Wiring implements Upcalls {
+    // Only tests read these from outside; see ArchitectureTest.
     final LocalMember local;
     final ThreadSegments segments;
     final SaveTracker saveTracker;
-    final Causality causality;
     final ResidentObjects residents;
     final Loans loans;
-    final UnlockedWrites unlocked;
     final Origin origin;
-    final Joins joins;
     final Interrupts interrupts;
-    final TaskCalls taskCalls;
-    final TaskFrames taskFrames;
-    final ThreadQueries queries;
-    final Calls calls;
-    final SynchronizedBlocks blocks;
-    final WakeUps wakeUps;
 
+    private final CallParts callParts;
+    private final ThreadParts threadParts;
+    private final Causality causality;
+    private final Joins joins;
+    private final ThreadQueries queries;
+    private final WakeUps wakeUps;
     private final SaveNotices notices;
     private final BackupExports exports;
     private final ChangeWatcher watcher;
@@ -142,7 +143,7 @@ final class Wiring implements Upcalls {
         updates = new ContainerUpdates(local, app, residents);
         Restorer restorer = new Restorer(local, app, residents);
         saves = new Saves(local, app, causality, writer, loans, restorer);
-        unlocked = new UnlockedWrites(local, app, saves, restorer, meters);
+        UnlockedWrites unlocked = new UnlockedWrites(local, app, saves, restorer, meters);
         Monitors monitors = new Monitors(local, residents, causality, saves, unlocked, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
@@ -172,22 +173,49 @@ final class Wiring implements Upcalls {
         IncomingCalls incoming =
                 new IncomingCalls(app, segments, owners, heads, transfers, operations, joins, queueReports);
         arrivals = new Arrivals(local, segments, heads, transfers, incoming);
-        calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
-        taskCalls = new TaskCalls(calls);
-        taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames);
+        Calls calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
+        TaskCalls taskCalls = new TaskCalls(calls);
+        TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames);
         queries = new ThreadQueries(loop, segments, meters, interrupts);
-        blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
+        SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
+        callParts = new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents);
+        threadParts = new ThreadParts(local, origin, joins, interrupts, loans, saveTracker);
         fencing.viewChanged(local.view());
     }
 
-    /** The wiring of the segment's own incarnation, which may be over. */
-    static Wiring of(ThreadSegment segment) {
-        return (Wiring) segment.upcalls;
+    static CallParts callPartsOf(ThreadSegment segment) {
+        return ((Wiring) segment.upcalls).callParts;
+    }
+
+    static ThreadParts threadPartsOf(ThreadSegment segment) {
+        return ((Wiring) segment.upcalls).threadParts;
+    }
+
+    ThreadParts threadParts() {
+        return threadParts;
+    }
+
+    /** A copy. */
+    Collection<ThreadSegment> segments() {
+        return segments.values();
     }
 
     // Events
+
+    void leaseRegained() {
+        local.wakeStalled();
+    }
+
+    /** This node gives up the shard. Returns its note for the next primary. */
+    byte[] handOver(int shard) {
+        return loans.handOver(shard);
+    }
+
+    void answer(Query query, Witness.Answer answer) {
+        queries.answer(query, answer);
+    }
 
     /** This node has begun to serve the shard. */
     void serving(int shard, byte @Nullable [] note) {
@@ -356,7 +384,7 @@ final class Wiring implements Upcalls {
         loans.giveBack(resident);
     }
 
-    private TimerScheduler timers() {
+    TimerScheduler timers() {
         return wakeUps.scheduler;
     }
 

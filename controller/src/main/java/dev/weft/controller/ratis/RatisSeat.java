@@ -195,6 +195,11 @@ final class RatisSeat {
     /**
      * Has a follower stand for election at once. Merely stepping down does not do: this seat's timer would usually fire
      * first, and it would lead again. Blocks.
+     *
+     * <p>This sends the request that Ratis's own transfer of leadership ends with, without first waiting for the follower to
+     * have all of this stalled seat's log. A follower refuses if its log ends before the entry that the request names. So
+     * that entry has the current term and index 0, which any follower with an entry of this term has passed. It is safe,
+     * because the election still compares the logs.
      */
     private void handOver(RaftServer.Division member) {
         for (RaftPeer peer : member.getRaftConf().getCurrentPeers()) {

@@ -20,17 +20,19 @@ public final class SemaphorePermits {
     public static void acquired(Semaphore semaphore, int count, boolean handlerReleases) {
         Frame frame = count <= 0 ? null : CurrentThreads.frame();
         if (frame != null && (handlerReleases || !(frame.isVisiting() || frame.isInHold()))) {
-            if (frame.permits == null) {
-                frame.permits = new IdentityHashMap<>(2);
+            IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
+            if (borrowed == null) {
+                borrowed = new IdentityHashMap<>(2);
+                frame.setPermits(borrowed);
             }
-            frame.permits.merge(semaphore, count, Integer::sum);
+            borrowed.merge(semaphore, count, Integer::sum);
             BorrowedPermits.add(semaphore, count);
         }
     }
 
     public static void releasing(Semaphore semaphore, int count) {
         Frame frame = CurrentThreads.frame();
-        IdentityHashMap<Semaphore, Integer> borrowed = frame == null ? null : frame.permits;
+        IdentityHashMap<Semaphore, Integer> borrowed = frame == null ? null : frame.permits();
         int own = borrowed == null ? 0 : borrowed.getOrDefault(semaphore, 0);
         if (borrowed != null && own > 0 && count > 0) {
             borrowed.put(semaphore, Math.max(0, own - count));
@@ -40,11 +42,11 @@ public final class SemaphorePermits {
 
     /** Comes before the frame's last save. A failed thread's handlers may have been skipped, so this gives its back. */
     public static void settle(Frame frame) {
-        IdentityHashMap<Semaphore, Integer> borrowed = frame.permits;
+        IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
         if (borrowed == null) {
             return;
         }
-        frame.permits = null;
+        frame.setPermits(null);
         borrowed.values().removeIf(count -> count == 0);
         borrowed.forEach((semaphore, count) -> {
             BorrowedPermits.add(semaphore, -count);

@@ -2,9 +2,9 @@ package dev.weft.objects.barrier;
 
 import dev.weft.PerProcess;
 import dev.weft.objects.shared.Immutables;
-import dev.weft.objects.shared.Loggers;
 import dev.weft.objects.shared.RefusedClasses;
 import dev.weft.objects.shared.SharedObject;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Fields;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;

@@ -2,6 +2,7 @@ package dev.weft.objects.shared;
 
 import dev.weft.LogicalThread;
 import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
 import java.lang.invoke.MethodHandle;

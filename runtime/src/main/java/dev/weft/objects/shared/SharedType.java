@@ -5,6 +5,7 @@ import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.reflect.Fields;
 import dev.weft.wire.In;

@@ -67,7 +67,7 @@ public final class BodyMaker {
     public static void calling(ThreadSegment segment) {
         ResidentObject resident = segment.loadingHere();
         if (resident != null && resident.making() == ResidentObject.Making.LOADING) {
-            try (var _ = segment.local.loop.lock()) {
+            try (var _ = segment.loop().lock()) {
                 resident.loadCallsOut();
             }
         }

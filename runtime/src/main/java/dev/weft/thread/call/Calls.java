@@ -145,7 +145,7 @@ public final class Calls {
             return true;
         }
         if (segment.frame() != null) {
-            segment.frame().hasRead = false; // it has just exchanged dependencies with its object
+            segment.frame().forgetReads();
         }
         if (app.context() != ThreadContext.NONE
                 || call.payload.length > LargeTransfers.LARGEST_WHOLE_BYTES

@@ -26,7 +26,7 @@ public final class Deletions {
             monitors.enter(segment, resident);
         }
         try {
-            long deadline = segment.local.loop.nanoTime() + DELETE_WAIT_NANOS;
+            long deadline = segment.loop().nanoTime() + DELETE_WAIT_NANOS;
             segment.await(() -> {
                 if (resident.maker() == null
                         && resident.saver() == null
@@ -35,17 +35,17 @@ public final class Deletions {
                     resident.beginMaking(segment, ResidentObject.Making.DELETING);
                     return true;
                 }
-                if (segment.local.loop.nanoTime() - deadline > 0) {
+                if (segment.loop().nanoTime() - deadline > 0) {
                     throw new RefusedError(
                             resident.ref + " cannot be deleted while another thread waits on it or runs in"
                                     + " it. Let those calls end first.");
                 }
-                return segment.wakeAt(segment.local.loop.nanoTime() + Limits.MILLI);
+                return segment.wakeAt(segment.loop().nanoTime() + Limits.MILLI);
             });
             try {
                 return saves.delete(segment, resident);
             } finally {
-                try (var _ = segment.local.loop.lock()) {
+                try (var _ = segment.loop().lock()) {
                     resident.endMaking();
                 }
             }

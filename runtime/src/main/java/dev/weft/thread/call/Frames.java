@@ -77,7 +77,7 @@ public final class Frames {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
         boolean mustStay = frame.maybeBody() != null && app.mustStay(frame.maybeBody());
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             if (frame.maybeBody() == resident.body()) {
                 resident.setMustStay(mustStay);
                 if (mustStay && segment.locks().held() > 0) {
@@ -108,7 +108,7 @@ public final class Frames {
         try {
             loans.awaitStamp(segment, resident);
         } finally {
-            try (var _ = segment.local.loop.lock()) {
+            try (var _ = segment.loop().lock()) {
                 meters.served(segment, route.frame, route.foundNanos);
                 residents.leave(resident);
             }

@@ -82,7 +82,7 @@ public final class IncomingCalls {
     }
 
     private void abandon(ThreadSegment segment) {
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             segment.calls.clearIncoming();
             segment.detachThread();
         }
@@ -136,7 +136,7 @@ public final class IncomingCalls {
 
     private boolean headLeft(ThreadSegment segment) {
         segment.callChain()
-                .leave(segment.local.self, segment.calls.outcall() == null ? 0 : segment.calls.outcall().chainSize);
+                .leave(segment.member(), segment.calls.outcall() == null ? 0 : segment.calls.outcall().chainSize);
         if (segment.calls.outcall() != null) {
             return true;
         }

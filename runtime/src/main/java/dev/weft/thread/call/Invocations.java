@@ -59,7 +59,7 @@ public final class Invocations {
                     frames.end(frame);
                 }
                 if (frame.wasResultRefused() && entry.holds()) {
-                    saves.refuse(segment, resident);
+                    saves.undoForRefusedResult(segment, resident);
                 }
                 return reply;
             } finally {
@@ -79,7 +79,7 @@ public final class Invocations {
     /** Gives no bytes, and runs nothing, if the hold is gone. */
     byte[] invokeInHold(ThreadSegment segment, ResidentObject resident, Route route, TaskCalls.Request request) {
         List<TaskGroup> groups;
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             groups = request.groups(resident, segments, restorer);
         }
         return groups == null

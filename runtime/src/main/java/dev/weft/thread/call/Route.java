@@ -38,7 +38,7 @@ class Route extends PendingCall {
 
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
     Route(ThreadSegment segment, Op op, Ref ref, int delayMillis) {
-        super(segment.calls, ref, segment.local.loop.nanoTime() - delayMillis * Limits.MILLI);
+        super(segment.calls, ref, segment.loop().nanoTime() - delayMillis * Limits.MILLI);
         this.delayed = delayMillis > 0;
         this.segment = segment;
         this.op = op;
@@ -50,17 +50,17 @@ class Route extends PendingCall {
     }
 
     final boolean isHere() {
-        return owner == segment.local.self;
+        return owner == segment.member();
     }
 
     final void redirect(long to) {
-        hint = to == segment.local.self ? 0 : to;
+        hint = to == segment.member() ? 0 : to;
         delayed = true;
     }
 
     /** Under the lock. */
     final long delayNanos() {
-        return segment.local.loop.heldNanos() - sinceNanos;
+        return segment.loop().heldNanos() - sinceNanos;
     }
 
     /** Under the lock. */

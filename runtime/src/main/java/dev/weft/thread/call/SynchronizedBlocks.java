@@ -55,7 +55,7 @@ public final class SynchronizedBlocks {
             }
             throw e;
         }
-        if (segment.holdingMember(ref) != segment.local.self) {
+        if (segment.holdingMember(ref) != segment.member()) {
             RemoteHold.begin(segment, ref);
         }
     }

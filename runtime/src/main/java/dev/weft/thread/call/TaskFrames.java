@@ -49,7 +49,7 @@ public final class TaskFrames {
     }
 
     private @Nullable ResidentObject use(ThreadSegment segment, Ref ref, Object body) {
-        try (var _ = segment.local.loop.lock()) {
+        try (var _ = segment.loop().lock()) {
             segment.checkAlive();
             ResidentObject resident = residents.get(ref);
             if (resident == null || resident.isDiscarded() || resident.body() != body) {
@@ -78,7 +78,7 @@ public final class TaskFrames {
 
     private void comeBack(ThreadSegment segment, @Nullable ResidentObject from) {
         if (from != null) {
-            try (var _ = segment.local.loop.lock()) {
+            try (var _ = segment.loop().lock()) {
                 residents.leave(from);
             }
         }

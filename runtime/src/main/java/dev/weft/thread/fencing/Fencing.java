@@ -112,7 +112,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         LOG.debug("thread {} failed: {}", segment.id, reason);
         Death death = segment.markDead(reason);
         DeadThread thread = new DeadThread(segment, death, this);
-        interrupts.arrived(segment);
+        interrupts.died(segment);
         segment.wake();
         dead.add(thread);
         return thread;

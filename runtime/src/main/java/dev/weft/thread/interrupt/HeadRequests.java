@@ -98,7 +98,7 @@ public final class HeadRequests {
     }
 
     /** The head has come to this member, or the thread has died. */
-    void arrived(ThreadSegment segment) {
+    void serveKept(ThreadSegment segment) {
         Kept waiting = kept.isEmpty() ? null : kept.remove(segment);
         if (waiting != null && segment.thread() != null) {
             waiting.questions.forEach(question -> serve(segment, question));
@@ -137,7 +137,7 @@ public final class HeadRequests {
         if (segment.isBlocked()
                 || segment.waitsOnSocket()
                 || !thread.isAlive()
-                || segment.local.loop.isAwaitedBy(thread)) {
+                || segment.loop().isAwaitedBy(thread)) {
             return Thread.State.RUNNABLE;
         }
         return thread.getState();

@@ -214,11 +214,22 @@ public final class Interrupts {
         }
     }
 
-    /** The head has come to this member, or the thread has died. */
+    /** The head has come to this member. The thread may be dead already. */
     public void arrived(ThreadSegment segment) {
         if (segment.death() != null) {
             reports.left(segment);
         }
+        stopSearching(segment);
+    }
+
+    /** The thread has been declared dead here, so its head need not be found any more. */
+    public void died(ThreadSegment segment) {
+        reports.left(segment);
+        stopSearching(segment);
+    }
+
+    /** Ends here the interrupts and requests that were waiting for the head. */
+    private void stopSearching(ThreadSegment segment) {
         if (segment.interrupts().hasKept()) {
             segment.interrupts().takeKept().forEach(this::endsHere);
         }
@@ -227,7 +238,7 @@ public final class Interrupts {
         if (waiting != null) {
             waiting.interrupts.forEach(this::endsHere);
         }
-        requests.arrived(segment);
+        requests.serveKept(segment);
     }
 
     private void raise(ThreadSegment segment, Interrupt interrupt) {

@@ -62,7 +62,7 @@ public final class Origin {
     public ThreadSegment attach() {
         Thread thread = Thread.currentThread();
         ThreadSegment known = ThreadSegments.of(thread);
-        if (known != null && known.local == local && known.death() == null) {
+        if (known != null && known.isOn(local) && known.death() == null) {
             return known;
         }
         ThreadSegment segment = create(true, thread.getName());

@@ -94,7 +94,7 @@ public final class Meters {
         calls++;
         long now = local.loop.heldNanos();
         callTimes.add(now - sinceNanos);
-        MethodName method = frame.method;
+        MethodName method = frame.method();
         if (method != null) {
             methods.add(
                     method,

@@ -53,7 +53,7 @@ public final class ContainerUpdates {
             return List.of();
         }
         List<Frame> frames;
-        try (var _ = saver.local.loop.lock()) {
+        try (var _ = saver.loop().lock()) {
             frames = resident.frames.unsettled();
         }
         frames.removeIf(frame -> frame.update() == null);

@@ -98,8 +98,8 @@ public final class Saves {
         }
     }
 
-    /** Undoes a hold whose holder lives on. */
-    public void refuse(ThreadSegment holder, ResidentObject resident) {
+    /** Undoes the hold of a synchronized method whose result cannot be sent. The holder lives on. */
+    public void undoForRefusedResult(ThreadSegment holder, ResidentObject resident) {
         holder.await(() -> Snapshots.claim(holder, resident));
         try {
             restorer.undoHold(holder, resident);

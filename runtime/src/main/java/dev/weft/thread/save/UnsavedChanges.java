@@ -40,7 +40,7 @@ final class UnsavedChanges {
     UnsavedChanges(ResidentObject resident, StateDiff diff) {
         this.resident = resident;
         this.diff = diff;
-        try (var _ = Objects.requireNonNull(resident.saver()).local.loop.lock()) {
+        try (var _ = Objects.requireNonNull(resident.saver()).loop().lock()) {
             frames = resident.frames.unsettled();
             marks = resident.unreleased();
             hold = resident.sharedHold();

@@ -16,8 +16,24 @@ import org.jspecify.annotations.Nullable;
  * One call's stay in one shared object. Its <em>marks</em> are the fields that it may have changed. A set of fields is
  * a mask: bit i is field i, and fields past 62 share bit 63. Only the frame's own thread writes the marks.
  *
- * <p>Woven code sets the marks directly, which is why they are public fields. A <em>part</em> is a mutable object that
- * the body's state leads to, such as a list in one of its fields.
+ * <p>A <em>part</em> is a mutable object that the body's state leads to, such as a list in one of its fields.
+ *
+ * <p>Three fields tell a saver what the frame may have changed. They are not one, because different threads write them:
+ * a frame pauses without the lock, while another thread may be saving it.
+ *
+ * <pre>
+ * paused log  unsaved
+ * no     null no       Any marked field may have changed. A frame begins so.
+ * no     set  no       It is <em>watched</em>: the log and what it owes are all of its changes.
+ * no     any  yes      The same, and the next holder must save first: it has waited in mid-call with marks, or it owes
+ *                      the changes of a step or of a save that failed.
+ * yes    null no       Its changes are saved, or belong to the hold. Its marks only say what its locals may lead to.
+ * yes    null yes      It has paused without saving, so the next holder must save first.
+ * yes    set  any      Only a task whose hold was undone. It stays watched, so that its writes are refused.
+ * </pre>
+ *
+ * <p>Its other flags do not depend on those, nor on each other. Only the fields that the hooks of woven code use at every
+ * access are public.
  */
 public final class Frame {
     /** Each step of a priority queue is an update, which should cost no fence. */
@@ -38,6 +54,8 @@ public final class Frame {
 
     /** The set of all fields. */
     public static final long ALL_FIELDS = -1L;
+
+    // For the hooks of woven code
 
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
@@ -66,6 +84,8 @@ public final class Frame {
     /** Its code may hold a part that it only looks at, and look again with no further mark. */
     public boolean keepsPart;
 
+    // What is saved of its changes; see the table above
+
     /** Fields reached before the last save. A local variable may still lead into them. */
     long aliased;
 
@@ -80,10 +100,10 @@ public final class Frame {
     /** Such fields, while a save that has them is being written. Written under the lock. */
     volatile long saving;
 
-    /** It has paused with changes that may be unsaved, and the next holder must save them first. Under the lock. */
+    /** It has changes that may be unsaved, and the next holder must save them first. Under the lock. */
     boolean unsaved;
 
-    /** It is in its object's list of unsettled frames. Under the lock. */
+    /** It is in its object's list. It joins when it turns unsettled, and leaves some time after. Under the lock. */
     boolean listed;
 
     /** It waits for another object or for the monitor, and has changed nothing since it saved or became unsaved. */
@@ -95,6 +115,8 @@ public final class Frame {
     /** Whether a saver has ever waited for an update of its to end. */
     private volatile boolean updateAwaited;
 
+    // Tasks and parallel streams
+
     /** The hold that the frame was started for, if it is a task's. */
     @Nullable
     TaskGroup group;
@@ -104,16 +126,20 @@ public final class Frame {
     Frame parent;
 
     /** Whether the steps of its parallel streams may still leave their saves to it. */
-    boolean takesSteps;
+    private boolean takesSteps;
+
+    // Facts that its own thread sets once
 
     /** The call has waited for all that it and its object had seen. */
-    boolean exposed;
+    private boolean exposed;
 
     /** It runs a task, lambda or inner object of the body for another thread, and is no call. */
-    boolean visiting;
+    private boolean visiting;
 
     /** Its result could not be sent. */
-    boolean resultRefused;
+    private boolean resultRefused;
+
+    // What it counts, and where it is
 
     /**
      * How many other objects its thread is the saver of, in operations that it has asked for; see {@link Snapshots}.
@@ -121,10 +147,10 @@ public final class Frame {
     int savesElsewhere;
 
     /** The permits that it has borrowed. Only the application's side looks into it. */
-    public @Nullable IdentityHashMap<Semaphore, Integer> permits;
+    private @Nullable IdentityHashMap<Semaphore, Integer> permits;
 
     /** What it runs, if it is a call. {@code Meters} counts its times under that name. */
-    public @Nullable MethodName method;
+    private @Nullable MethodName method;
 
     /** The time that it has spent in operations on other objects, but for their monitors. */
     long onwardNanos;
@@ -170,6 +196,19 @@ public final class Frame {
 
     public Ref ref() {
         return ref;
+    }
+
+    public void setMethod(MethodName running) {
+        method = running;
+    }
+
+    public void setPermits(@Nullable IdentityHashMap<Semaphore, Integer> borrowed) {
+        permits = borrowed;
+    }
+
+    /** It has exchanged dependencies with its object, which covers all that it has read. */
+    public void forgetReads() {
+        hasRead = false;
     }
 
     /** Its code has spent that long joining a logical thread, which counts as an onward call. */
@@ -287,7 +326,7 @@ public final class Frame {
         ContainerUpdate ended = Objects.requireNonNull(update);
         UPDATE.lazySet(this, ended.outer());
         if (updateAwaited) {
-            try (var _ = segment.local.loop.lock()) {
+            try (var _ = segment.loop().lock()) {
                 resident.wakeSleepers();
             }
         }
@@ -426,7 +465,7 @@ public final class Frame {
     /** For the frame's own thread, without the lock. */
     public void unpause() {
         if (paused && update != null) {
-            try (var _ = segment.local.loop.lock()) {
+            try (var _ = segment.loop().lock()) {
                 resident.frames.pausedInUpdates--;
             }
         }
@@ -460,6 +499,14 @@ public final class Frame {
 
     public @Nullable ChangeLog log() {
         return log;
+    }
+
+    public @Nullable MethodName method() {
+        return method;
+    }
+
+    public @Nullable IdentityHashMap<Semaphore, Integer> permits() {
+        return permits;
     }
 
     public long owed() {

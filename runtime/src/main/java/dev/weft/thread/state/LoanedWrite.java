@@ -24,7 +24,7 @@ public class LoanedWrite {
         if (stamp != 0) {
             return true;
         }
-        long waited = segment.local.loop.nanoTime() - madeNanos;
+        long waited = segment.loop().nanoTime() - madeNanos;
         segment.waitsFor(resident.shard);
         if (waited > Limits.FAULT_TIMEOUT_NANOS) {
             segment.kill(resident.ref + " cannot be saved: too few of its copies take writes");

@@ -248,7 +248,7 @@ public final class ResidentObject extends Monitor {
      * inherited.
      */
     public void passInheritedTo(ThreadSegment writer) {
-        try (var _ = writer.local.loop.lock()) {
+        try (var _ = writer.loop().lock()) {
             mayHaveInherited = false;
             for (Frame frame = frames.first; frame != null; frame = frame.next) {
                 if (!frame.segment.inherited.isEmpty() && frame.segment.death == null) {
@@ -284,7 +284,7 @@ public final class ResidentObject extends Monitor {
         token = 0;
         holdIsVoid = false;
         if (sharedHold != null) {
-            sharedHold = null;
+            sharedHold = null; // it is volatile, and the test spares nearly every release a fence
         }
         if (maker == null) {
             TaskGroup.end(this, segment.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);

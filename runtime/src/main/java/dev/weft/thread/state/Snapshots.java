@@ -64,7 +64,7 @@ public final class Snapshots {
 
     private static void freeze(ThreadSegment saver, ResidentObject resident, Predicate<StackTraceElement[]> harmless) {
         if (resident.frozenBy == null) {
-            try (var _ = saver.local.loop.lock()) {
+            try (var _ = saver.loop().lock()) {
                 resident.frozenBy = saver;
             }
         }
@@ -79,7 +79,7 @@ public final class Snapshots {
             ThreadSegment saver, ResidentObject resident, Predicate<StackTraceElement[]> harmless) {
         List<ThreadSegment> others = new ArrayList<>();
         List<Thread> threads = new ArrayList<>();
-        try (var _ = saver.local.loop.lock()) {
+        try (var _ = saver.loop().lock()) {
             for (ThreadSegment other = resident.frames.active; other != null; other = other.nextActive) {
                 // The scheduler keeps a thread of its own off the carriers.
                 if (other != saver && (other.mounted || isOrdinary(other))) {
@@ -131,7 +131,7 @@ public final class Snapshots {
     public static void finish(ResidentObject resident) {
         ThreadSegment saver = Objects.requireNonNull(resident.saver);
         thaw(resident);
-        try (var _ = saver.local.loop.lock()) {
+        try (var _ = saver.loop().lock()) {
             countIfElsewhere(saver, resident, -1);
             saver.snapshots--;
             resident.saver = null;
@@ -142,7 +142,7 @@ public final class Snapshots {
     private static void countIfElsewhere(ThreadSegment saver, ResidentObject resident, int change) {
         if (saver.frame != null && saver.frame.resident != resident) {
             saver.frame.savesElsewhere += change;
-            saver.updateActivity();
+            Activity.update(saver);
         }
     }
 }

@@ -94,7 +94,7 @@ public final class TaskGroup {
         public void leaveHolds(@Nullable Frame innermost) {
             groups = groups.stream().filter(group -> !group.mayBeLeft()).toList();
             for (Frame frame = innermost; frame != null && frame.segment != null; frame = frame.outer) {
-                try (var _ = frame.segment.local.loop.lock()) {
+                try (var _ = frame.segment.loop().lock()) {
                     if (frame.group != null && frame.group.mayBeLeft()) {
                         frame.resident.heldTouched |= frame.touched();
                         frame.group = null;
@@ -193,7 +193,7 @@ public final class TaskGroup {
         List<TaskGroup> groups = new ArrayList<>(current());
         groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
         if (segment != null && (segment.monitors.held != null || segment.frame != null)) {
-            try (var _ = segment.local.loop.lock()) {
+            try (var _ = segment.loop().lock()) {
                 for (ResidentObject resident = segment.monitors.held; resident != null; resident = resident.heldBelow) {
                     groups.add(of(resident));
                 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The segment blocks in one way, {@link #await}. It has three kinds of state, each in one field: where its head is
  * ({@link Head}), what its Java thread waits for ({@link Wait}), and whether it is dead ({@link #death}), which is for
- * ever.
+ * ever. {@link Activity} says how it keeps out of an object that another thread is saving.
  *
  * <p>Fields are guarded by the loop lock unless they say otherwise.
  */
@@ -67,7 +67,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         SOCKET
     }
 
-    public final LocalMember local;
+    final LocalMember local;
     public final Upcalls upcalls;
     public final ThreadId id;
 
@@ -128,30 +128,21 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     /** Null while the thread is alive, as far as this member knows. */
     volatile @Nullable Death death;
 
-    /**
-     * The object whose code the segment may be running: that of its innermost frame, unless it is blocked or saves
-     * another.
-     */
-    volatile @Nullable ResidentObject activeIn;
+    /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
+    private boolean interrupted;
 
-    /** Its neighbours among the segments that are active in that object. */
+    // Only Activity and FrameSet write these. Activity gives their meaning and their invariants.
+
+    volatile @Nullable ResidentObject activeIn;
+    boolean suspended;
+    volatile boolean mounted;
+    volatile boolean keptOut;
+
     @Nullable
     ThreadSegment nextActive;
 
     @Nullable
     ThreadSegment previousActive;
-
-    /** It is active, but off its carrier and out of that list; see {@link FrameSet#suspend}. */
-    boolean suspended;
-
-    /** Its virtual thread is on a carrier. */
-    volatile boolean mounted;
-
-    /** Its thread waits in {@link #keepOut}. */
-    volatile boolean keptOut;
-
-    /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
-    private boolean interrupted;
 
     ThreadSegment(LocalMember local, Upcalls upcalls, ThreadId id, CallChain callChain) {
         this.local = local;
@@ -159,6 +150,26 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         this.id = id;
         this.callChain = callChain;
         this.progress = new Progress(local.loop.heldNanos());
+    }
+
+    // Its member
+
+    public Loop loop() {
+        return local.loop;
+    }
+
+    /** The incarnation that it is on. */
+    public long member() {
+        return local.self;
+    }
+
+    public boolean isOn(LocalMember member) {
+        return local == member;
+    }
+
+    /** Needs no lock. */
+    public boolean hasLeaseLapsed() {
+        return local.hasLeaseLapsed();
     }
 
     // Its Java thread and its head
@@ -361,7 +372,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
                 if (hasHead()) {
                     upcalls.stepped(this);
                 }
-                updateActivity();
+                Activity.update(this);
                 if (done && interrupted) {
                     interrupted = false;
                     Thread.currentThread().interrupt();
@@ -453,7 +464,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         if (top != null) {
             top.running = thread;
         }
-        updateActivity();
+        Activity.update(this);
     }
 
     /** The monitor's name in the call chain. */
@@ -556,74 +567,26 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         saveWait = null;
     }
 
-    // Keeping out of an object while another thread reads or restores its state; see Snapshots
+    // The scheduler, and the savers of its object
 
     /** Waits while another thread has frozen the object that this one runs in. Returns whether it had to. */
     public boolean keepOut() {
-        boolean waited = false;
-        // Publish, then look again: a freezer that has seen the flag must not find the thread running on.
-        while (mustKeepOut()) {
-            keptOut = true;
-            do {
-                Thread.yield();
-            } while (mustKeepOut());
-            keptOut = false;
-            waited = true;
-        }
-        return waited;
+        return Activity.keepOut(this);
     }
 
     /** Whether another thread is reading or restoring the whole state of the object that this one runs in. */
     public boolean mustKeepOut() {
-        ResidentObject resident = activeIn;
-        ThreadSegment freezer = resident == null ? null : resident.frozenBy;
-        return freezer != null && freezer != this;
-    }
-
-    void updateActivity() {
-        ResidentObject before = activeIn;
-        ResidentObject now = isBlocked() || frame == null || frame.savesElsewhere > 0 ? null : frame.resident;
-        if (before != now) {
-            if (before != null) {
-                before.deactivate(this);
-            }
-            if (now != null) {
-                now.activate(this);
-            }
-            activeIn = now;
-        }
+        return Activity.mustKeepOut(this);
     }
 
     @Override
     public boolean tryMount() {
-        if (suspended) {
-            if (mustKeepOut()) {
-                return false;
-            }
-            try (var _ = local.loop.lock()) {
-                Objects.requireNonNull(activeIn).frames.resume(this);
-            }
-        }
-        // Publish, then look: the freezer does the same in the other order, so one of the two sees the other.
-        mounted = true;
-        if (mustKeepOut()) {
-            unmounted();
-            return false;
-        }
-        return true;
+        return Activity.tryMount(this);
     }
 
     @Override
     public void unmounted() {
-        mounted = false;
-        ResidentObject resident = activeIn;
-        if (resident != null) {
-            try (var _ = local.loop.lock()) {
-                if (resident.saver != this && Objects.requireNonNull(frame).hasNothingToSave()) {
-                    resident.frames.suspend(this);
-                }
-            }
-        }
+        Activity.unmounted(this);
     }
 
     /** A saver that yields would otherwise keep its object frozen for a whole trip through the ready queue. */

@@ -265,7 +265,7 @@ public final class ThreadQueries {
     }
 
     private static long millisSince(ThreadSegment segment, long nanos) {
-        return (segment.local.loop.nanoTime() - nanos) / Limits.MILLI;
+        return (segment.loop().nanoTime() - nanos) / Limits.MILLI;
     }
 
     /** An ordinary thread that rests outside all shared calls, as a pool's idle worker does, has nothing to show. */

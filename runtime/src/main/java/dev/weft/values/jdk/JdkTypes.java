@@ -8,7 +8,6 @@ import java.time.ZoneId;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSequentialList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Hashtable;
@@ -16,16 +15,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.Vector;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the JDK's classes. Besides enums and throwables, the only ones that are ever instantiated are those listed here as
  * written by fields, and those that {@link JdkCodecs} has a codec for.
  */
 public final class JdkTypes {
-    /** The application's SLF4J. In pieces, or the agent's build would rename it along with the runtime's own. */
-    static final String LOGGER = String.join(".", "org", "slf4j", "Logger");
-
     /** Classes whose non-transient fields are all their state. Nearly all have these fields as their serial form. */
     private static final Set<String> BY_FIELDS = byFields();
 
@@ -89,18 +84,10 @@ public final class JdkTypes {
                     return face.getName();
                 }
             }
-        } else if (isLogger(type)) {
-            return LOGGER;
+        } else if (Loggers.isSlf4j(type)) {
+            return Loggers.SLF4J;
         }
         return type.getName();
-    }
-
-    /** Whether it is an SLF4J logger. That is told by name, since the application may bring its own SLF4J. */
-    public static boolean isLogger(@Nullable Class<?> type) {
-        return type != null
-                && (type.getName().equals(LOGGER)
-                        || isLogger(type.getSuperclass())
-                        || Arrays.stream(type.getInterfaces()).anyMatch(JdkTypes::isLogger));
     }
 
     /** Whether objects of this type are made to be changed by many threads without a lock. */

@@ -140,7 +140,7 @@ final class JdkValues {
                             v.setNanos(in.i32());
                         });
             case "java.util.SplittableRandom" -> splittableRandoms(name);
-            default -> name.equals(JdkTypes.LOGGER) ? loggers(name, classes) : null;
+            default -> name.equals(Loggers.SLF4J) ? loggers(name, classes) : null;
         };
     }
 
@@ -156,8 +156,8 @@ final class JdkValues {
     private static TypeCodec loggers(String name, AppClasses classes) {
         return value(
                 name,
-                (v, w) -> w.text((String) call(classes.classNamed(JdkTypes.LOGGER), "getName", v)),
-                (in, r) -> call(classes.classNamed(JdkTypes.LOGGER + "Factory"), "getLogger", null, Text.read(in)));
+                (v, w) -> w.text((String) call(classes.classNamed(Loggers.SLF4J), "getName", v)),
+                (in, r) -> call(classes.classNamed(Loggers.SLF4J + "Factory"), "getLogger", null, Text.read(in)));
     }
 
     private static Object call(Class<?> owner, String method, @Nullable Object target, String... arguments) {
@@ -217,9 +217,13 @@ final class JdkValues {
         return writer.out().bytes(value.toByteArray());
     }
 
-    /** Read without its monitor, and never refilled; see {@link JdkCollections}. */
+    /**
+     * A StringBuffer is read without its monitor, and never refilled; see {@link JdkCollections}. All its methods lock, so a
+     * StringBuilder borrows the fields that both inherit. With {@code maybeLatin1} the JDK notes that the last wide
+     * character may have been deleted. Without it, {@code toString} could give a string that does not equal its own text.
+     */
     private static TypeCodec stringBuffers(String name) {
-        List<FieldSlot> slots = Stream.of("value", "coder", "count")
+        List<FieldSlot> slots = Stream.of("value", "coder", "count", "maybeLatin1")
                 .map(field -> FieldSlot.of(StringBuffer.class, field))
                 .toList();
         return FunctionCodec.<StringBuffer>object(

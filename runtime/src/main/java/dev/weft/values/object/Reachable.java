@@ -1,6 +1,6 @@
 package dev.weft.values.object;
 
-import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -35,7 +35,7 @@ public final class Reachable {
         @Override
         protected Plan computeValue(Class<?> type) {
             try {
-                return JdkTypes.isLogger(type) ? new Plan(null, false) : plan(type);
+                return Loggers.isSlf4j(type) ? new Plan(null, false) : plan(type);
             } catch (NoClassDefFoundError _) {
                 return new Plan(new FieldSlot[0], false); // it names a missing class, so it cannot be saved either
             }

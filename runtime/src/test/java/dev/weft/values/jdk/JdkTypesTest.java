@@ -337,6 +337,7 @@ class JdkTypesTest {
         return Stream.of(
                 new StringBuilder("a\ud800"),
                 new StringBuffer("b"),
+                new StringBuffer("b\u20ac").deleteCharAt(1),
                 new AtomicBoolean(true),
                 new AtomicInteger(-1),
                 new AtomicLong(2),

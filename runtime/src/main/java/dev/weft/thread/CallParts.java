@@ -1,0 +1,27 @@
+package dev.weft.thread;
+
+import dev.weft.thread.call.Calls;
+import dev.weft.thread.call.SynchronizedBlocks;
+import dev.weft.thread.call.TaskCalls;
+import dev.weft.thread.call.TaskFrames;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.ThreadSegment;
+
+/** The parts of one incarnation through which a thread uses objects. */
+record CallParts(
+        Calls calls,
+        TaskCalls taskCalls,
+        TaskFrames taskFrames,
+        SynchronizedBlocks blocks,
+        WakeUps wakeUps,
+        UnlockedWrites unlocked,
+        Causality causality,
+        ResidentObjects residents) {
+
+    /** Those of the segment's own incarnation, which may be over. */
+    static CallParts of(ThreadSegment segment) {
+        return Wiring.callPartsOf(segment);
+    }
+}

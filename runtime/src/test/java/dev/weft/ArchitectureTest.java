@@ -24,7 +24,7 @@ class ArchitectureTest {
     /** Bottom first. A layer is a package with those inside it, and may use only the layers before it. */
     private static final List<String> LAYERS = words("""
             wire model config loop net placement membership link store replication inspect latency timers
-            thread backup claims context values objects weave rehearsal member inprocess
+            thread backup claims context values objects weave warmup member inprocess
             """);
 
     /** The same for the packages in {@code thread}. That package itself wires them together, and comes last. */

@@ -1,6 +1,6 @@
 package dev.weft.local;
 
-import dev.weft.rehearsal.Rehearsal;
+import dev.weft.warmup.WarmUp;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -59,7 +59,7 @@ final class Training {
                         }
                     });
             LocalCluster cluster = LocalCluster.upWithoutPreparing(scratch.dir(), spec, Lifetime.OWNED, _ -> {});
-            perform(cluster, folder.resolve(CLIENT_CACHE));
+            exercise(cluster, folder.resolve(CLIENT_CACHE));
             if (!Stream.concat(RECORDERS.values().stream(), Stream.of(CLIENT_CACHE))
                     .map(folder::resolve)
                     .allMatch(Files::exists)) {
@@ -78,9 +78,9 @@ final class Training {
                 "-XX:-AOTStubCaching");
     }
 
-    private static void perform(LocalCluster cluster, Path clientCache) throws IOException, InterruptedException {
+    private static void exercise(LocalCluster cluster, Path clientCache) throws IOException, InterruptedException {
         Process client = Lifetime.OWNED.start(withoutUserOptions(recordingClient(cluster, clientCache))
-                .redirectError(cluster.dir().resolve("logs/understudy.log").toFile()));
+                .redirectError(cluster.dir().resolve("logs/sample.log").toFile()));
         CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS).execute(client::destroyForcibly);
         try (Undo _ = new Undo(() -> client.destroyForcibly().onExit().join())) {
             if (client.getInputStream().read() >= 0) {
@@ -89,7 +89,7 @@ final class Training {
             client.getOutputStream().close();
             // The client says when it is done, so that all three write their caches at the same time.
             try (BufferedReader said = client.inputReader()) {
-                if (said.lines().anyMatch(Rehearsal.DONE::equals)) {
+                if (said.lines().anyMatch(WarmUp.DONE::equals)) {
                     cluster.stop(List.copyOf(RECORDERS.keySet()));
                 }
                 said.transferTo(Writer.nullWriter());
@@ -101,7 +101,7 @@ final class Training {
     }
 
     private static ProcessBuilder recordingClient(LocalCluster cluster, Path cache) {
-        ProcessBuilder command = cluster.client("understudy", Rehearsal.UNDERSTUDY);
+        ProcessBuilder command = cluster.client("sample", WarmUp.SAMPLE_CLASS);
         command.command().addAll(1, PROFILING);
         command.command().addAll(1, recording(cache));
         return command;

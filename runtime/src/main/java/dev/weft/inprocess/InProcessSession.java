@@ -3,8 +3,8 @@ package dev.weft.inprocess;
 import dev.weft.TestSession;
 import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
-import dev.weft.rehearsal.Stage;
 import dev.weft.spi.ContextCarrier;
+import dev.weft.warmup.MemoryCluster;
 import dev.weft.weave.AppCode;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,14 +13,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class InProcessSession implements TestSession {
     private final CarrierLoop loop;
     private final PlannedFailures failures = new PlannedFailures();
-    private final Stage stage;
+    private final MemoryCluster cluster;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private InProcessSession(AppCode code) {
         ContextCarrier carrier = Contexts.findCarrier(code.loader());
         loop = CarrierLoop.start(_ -> {}); // it has logged the bug, and a test's JVM is not Weft's to end
-        stage = new Stage(loop, code, failures::inject, carrier);
-        stage.space().install();
+        cluster = new MemoryCluster(loop, code, failures::inject, carrier);
+        cluster.space().install();
     }
 
     /** Makes this the process's backend. */
@@ -40,14 +40,14 @@ public final class InProcessSession implements TestSession {
 
     @Override
     public void advanceTimers(Duration time) throws InterruptedException {
-        stage.node().controls().advanceTimers(time);
+        cluster.node().controls().advanceTimers(time);
     }
 
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
-            stage.close();
-            stage.space().close();
+            cluster.close();
+            cluster.space().close();
             loop.close();
             failures.requireNoneLeft();
         }

@@ -11,12 +11,12 @@ import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
 import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
-import dev.weft.rehearsal.Rehearsal;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.store.log.LogStore;
 import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.base.MonitorNames;
+import dev.weft.warmup.WarmUp;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.io.IOException;
@@ -101,7 +101,7 @@ public final class Member implements AutoCloseable {
             NettyNetwork network;
             Address address;
             LogStore store;
-            try (var _ = Rehearsal.begin(loop)) {
+            try (var _ = WarmUp.begin(loop)) {
                 network = new NettyNetwork(loop, options.config());
                 address = network.listen(options.listen());
                 Path folder = options.dataDir();

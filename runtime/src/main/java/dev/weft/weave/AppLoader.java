@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class AppLoader extends URLClassLoader {
     private static final ClassLoader RUNTIME = Objects.requireNonNull(AppLoader.class.getClassLoader());
 
-    /** The runtime's class that is woven like an application's, with those nested in it, so that it can be rehearsed. */
-    public static final String REHEARSED_CLASS = "dev.weft.rehearsal.Understudy";
+    /** The runtime's class that is woven like an application's, with those whose names start so, to warm a process up. */
+    public static final String SAMPLE_CLASS = "dev.weft.warmup.Sample";
 
     private static final String CLAIM = Claim.CLASS.replace('.', '/');
-    private static final String UNDERSTUDY = REHEARSED_CLASS.replace('.', '/');
+    private static final String SAMPLE = SAMPLE_CLASS.replace('.', '/');
 
     static {
         registerAsParallelCapable();
@@ -112,7 +112,7 @@ public final class AppLoader extends URLClassLoader {
 
     /** The runtime's own shared classes. */
     private static boolean isBuiltIn(String name) {
-        return name.equals(CLAIM) || name.startsWith(UNDERSTUDY);
+        return name.equals(CLAIM) || name.startsWith(SAMPLE);
     }
 
     private static byte[] builtIn(String name) {

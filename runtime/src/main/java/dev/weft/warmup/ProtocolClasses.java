@@ -1,4 +1,4 @@
-package dev.weft.rehearsal;
+package dev.weft.warmup;
 
 import java.io.IOException;
 import java.net.URISyntaxException;

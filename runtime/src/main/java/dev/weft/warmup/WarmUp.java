@@ -1,4 +1,4 @@
-package dev.weft.rehearsal;
+package dev.weft.warmup;
 
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
@@ -19,30 +19,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the real weaver, codec and thread runtime as a node and a client of a {@link Stage}.
+ * Runs the real weaver, codec and thread runtime as a node and a client of a {@link MemoryCluster}.
  *
- * <p>Nothing of the application's can reach the stage, and be lost with it: only a process's first member rehearses, so
+ * <p>Nothing of the application's can reach that cluster, and be lost with it: only a process's first member warms up, so
  * no handles exist yet, and the public API, which makes them, is not pointed at it.
  */
-public final class Rehearsal implements AutoCloseable {
+public final class WarmUp implements AutoCloseable {
     /** Woven like an application's, with the classes nested in it. */
-    public static final String UNDERSTUDY = AppLoader.REHEARSED_CLASS;
+    public static final String SAMPLE_CLASS = AppLoader.SAMPLE_CLASS;
 
-    /** The understudy's last line, as a client of a real cluster. */
+    /** The last line that the sample prints as a client of a real cluster. */
     public static final String DONE = "done";
 
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
-    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final AtomicBoolean BEGUN = new AtomicBoolean();
     private static final CompletableFuture<Void> OVER = new CompletableFuture<>();
 
-    private Rehearsal() {}
+    private WarmUp() {}
 
     /** Returns at once, so that it overlaps the rest of the start. The loop must stay open until this is closed. */
-    public static Rehearsal begin(Loop loop) {
+    public static WarmUp begin(Loop loop) {
         if (BEGUN.compareAndSet(false, true)) {
-            Thread.ofPlatform().name("weft-rehearsal").daemon().start(() -> {
+            Thread.ofPlatform().name("weft-warm-up").daemon().start(() -> {
                 try {
                     run(loop);
                 } catch (Exception | Error e) {
@@ -52,7 +52,7 @@ public final class Rehearsal implements AutoCloseable {
                 }
             });
         }
-        return new Rehearsal();
+        return new WarmUp();
     }
 
     /** Waits for the end. Only then may a member be made. */
@@ -64,17 +64,17 @@ public final class Rehearsal implements AutoCloseable {
 
     static void run(Loop loop) throws Exception {
         AppCode code = AppCode.load(List.of());
-        Class<?> understudy = Class.forName(UNDERSTUDY, false, code.loader());
-        try (Stage stage = new Stage(loop, code)) {
-            Backend api = stage.api();
-            api.start(null, () -> understudy.getMethod("perform", Backend.class).invoke(null, api))
+        Class<?> sample = Class.forName(SAMPLE_CLASS, false, code.loader());
+        try (MemoryCluster cluster = new MemoryCluster(loop, code)) {
+            Backend api = cluster.api();
+            api.start(null, () -> sample.getMethod("runOnce", Backend.class).invoke(null, api))
                     .join(LIMIT);
-            fromAfar(stage.client(), stage.node(), Ref.of(UNDERSTUDY, "afar"));
+            betweenMembers(cluster.client(), cluster.node(), Ref.of(SAMPLE_CLASS, "remote"));
         }
     }
 
     /** Woven code knows only one member, so the messages between two are sent without it. */
-    private static void fromAfar(Threads client, Threads node, Ref ref) throws Exception {
+    private static void betweenMembers(Threads client, Threads node, Ref ref) throws Exception {
         CountDownLatch inside = new CountDownLatch(1);
         Callable<Boolean> waits = () -> {
             client.enter(ref);

@@ -1,4 +1,4 @@
-package dev.weft.rehearsal;
+package dev.weft.warmup;
 
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
@@ -28,40 +28,41 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of one node and one client, in memory, in which nothing fails. */
-public final class Stage implements AutoCloseable {
+public final class MemoryCluster implements AutoCloseable {
     private static final MonitorNames NAMES = new MonitorNames(new byte[0]);
-    private static final Part NODE = new Part(1, "node", "stage", true, new Address("stage", 1));
-    private static final Part CLIENT = new Part(2, "client", "stage", false, new Address("stage", 2));
+    private static final FixedMember NODE = new FixedMember(1, "node", "memory", true, new Address("memory", 1));
+    private static final FixedMember CLIENT = new FixedMember(2, "client", "memory", false, new Address("memory", 2));
 
     private final Loop loop;
-    private final Map<Long, Seat> seats = new HashMap<>();
-    private final View view = new Cast();
+    private final Map<Long, Environment> environments = new HashMap<>();
+    private final View view = new FixedView();
     private final ThreadRuntime node;
     private final ThreadRuntime client;
     private @Nullable ObjectSpace space;
 
-    private record Part(long incarnation, String name, String machine, boolean isNode, Address address)
+    private record FixedMember(long incarnation, String name, String machine, boolean isNode, Address address)
             implements View.Member {}
 
-    Stage(Loop loop, AppCode code) {
+    MemoryCluster(Loop loop, AppCode code) {
         this(loop, code, runtime -> runtime, null);
     }
 
     /** @param wrapper gives what the application calls in place of the node's runtime */
-    public Stage(Loop loop, AppCode code, Function<ThreadRuntime, Threads> wrapper, @Nullable ContextCarrier carrier) {
+    public MemoryCluster(
+            Loop loop, AppCode code, Function<ThreadRuntime, Threads> wrapper, @Nullable ContextCarrier carrier) {
         this.loop = loop;
         try (var _ = loop.lock()) {
-            Seat nodeSeat = new Seat(NODE.incarnation);
-            Seat clientSeat = new Seat(CLIENT.incarnation);
-            node = new ThreadRuntime(loop, nodeSeat, nodeSeat, new MemoryShard(loop), NAMES, code.loader(), runtime -> {
+            Environment ofNode = new Environment(NODE.incarnation);
+            Environment ofClient = new Environment(CLIENT.incarnation);
+            node = new ThreadRuntime(loop, ofNode, ofNode, new MemoryShard(loop), NAMES, code.loader(), runtime -> {
                 space = new ObjectSpace(
                         code.loader(), wrapper.apply((ThreadRuntime) runtime), NODE.name, KnownClasses.NONE, carrier);
                 return space.application();
             });
-            client = new ThreadRuntime(
-                    loop, clientSeat, clientSeat, null, NAMES, code.loader(), _ -> space().application());
-            nodeSeat.listeners().forEach(Membership.Listener::joined);
-            clientSeat.listeners().forEach(Membership.Listener::joined);
+            client =
+                    new ThreadRuntime(loop, ofClient, ofClient, null, NAMES, code.loader(), _ -> space().application());
+            ofNode.listeners().forEach(Membership.Listener::joined);
+            ofClient.listeners().forEach(Membership.Listener::joined);
         }
     }
 
@@ -91,14 +92,14 @@ public final class Stage implements AutoCloseable {
         space().removeHooks();
     }
 
-    /** One member's surroundings. */
-    private final class Seat extends InertMembership implements Links {
+    /** One member's membership and links. */
+    private final class Environment extends InertMembership implements Links {
         private final long self;
         private final Map<Lane, Handler> handlers = new HashMap<>();
 
-        Seat(long self) {
+        Environment(long self) {
             this.self = self;
-            seats.put(self, this);
+            environments.put(self, this);
         }
 
         @Override
@@ -106,7 +107,7 @@ public final class Stage implements AutoCloseable {
             Out out = new Out();
             message.write(out);
             Handler handler = Objects.requireNonNull(
-                    Objects.requireNonNull(seats.get(to)).handlers.get(lane));
+                    Objects.requireNonNull(environments.get(to)).handlers.get(lane));
             loop.atBatchEnd(() -> handler.receive(self, new In(out.toBytes())));
         }
 
@@ -135,7 +136,7 @@ public final class Stage implements AutoCloseable {
     }
 
     /** The only view. */
-    private static final class Cast implements View, ShardMap {
+    private static final class FixedView implements View, ShardMap {
         @Override
         public long epoch() {
             return CLIENT.incarnation;

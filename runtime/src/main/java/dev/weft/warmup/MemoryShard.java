@@ -1,4 +1,4 @@
-package dev.weft.rehearsal;
+package dev.weft.warmup;
 
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The stage's one shard. A write is saved a moment later, so that threads wait for saves as they really do. */
+/** The one shard of a {@link MemoryCluster}. A write is saved a moment later, so that threads wait for saves as they really do. */
 final class MemoryShard implements Shards {
     static final int TERM = 1;
 

@@ -1,4 +1,4 @@
-package dev.weft.rehearsal;
+package dev.weft.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,23 +11,23 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class WarmUpTest {
     private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
 
-    /** A member only logs a failed rehearsal, so nothing else would show that a change has broken it. */
+    /** A member only logs a failed warm-up, so nothing else would show that a change has broken it. */
     @Test
     void runsToItsEnd() throws Exception {
         try (CarrierLoop loop = CarrierLoop.start(bugs::add)) {
-            Rehearsal.run(loop);
+            WarmUp.run(loop);
         }
         assertThat(bugs).isEmpty();
     }
 
     @Test
-    void theApplicationCannotReachTheStage() {
+    void theApplicationCannotReachItsCluster() {
         try (CarrierLoop loop = CarrierLoop.start(bugs::add);
-                Stage stage = new Stage(loop, AppCode.load(List.of()))) {
-            Backend api = stage.api();
+                MemoryCluster cluster = new MemoryCluster(loop, AppCode.load(List.of()))) {
+            Backend api = cluster.api();
             assertThat(api.nodeName()).isEqualTo("node");
             assertThatThrownBy(Backends::current).hasMessageContaining("not running");
         }

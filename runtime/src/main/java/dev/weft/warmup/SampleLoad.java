@@ -1,4 +1,4 @@
-package dev.weft.rehearsal;
+package dev.weft.warmup;
 
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
@@ -18,7 +18,7 @@ import java.util.concurrent.ExecutionException;
  * again, waits, interrupts and exceptions. Loaded only by name, from a weaving loader.
  */
 @Shared
-public class UnderstudyLoad {
+public class SampleLoad {
     private static final int LIVE_THREADS = 600;
     private static final int KEYS = 2_000;
     private static final int DEEPEST = 6;
@@ -79,8 +79,8 @@ public class UnderstudyLoad {
         }
     }
 
-    private static UnderstudyLoad at(Trip trip, int step) {
-        return Backends.current().get(UnderstudyLoad.class, "load" + trip.keys()[step]);
+    private static SampleLoad at(Trip trip, int step) {
+        return Backends.current().get(SampleLoad.class, "load" + trip.keys()[step]);
     }
 
     private synchronized long begin(Trip trip) throws InterruptedException {

@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets each interrupt to its thread's head, to be raised there once.
@@ -94,9 +96,8 @@ public final class Interrupts {
      */
     public CompletableFuture<Void> send(ThreadId thread, Deps deps) {
         Interrupt interrupt = new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
-        boolean done = view.isFenced(thread.origin()) || raiseIfHere(interrupt);
-        if (done) {
-            return CompletableFuture.completedFuture(null);
+        if (view.isFenced(thread.origin()) || raiseIfHere(interrupt)) {
+            return Objects.requireNonNullElseGet(passedOn(thread), () -> CompletableFuture.completedFuture(null));
         }
         // An origin that has heard of the head saves the hop through the tracker.
         long heardAt = deadlines.lastHeardAt(thread);
@@ -190,9 +191,24 @@ public final class Interrupts {
     private boolean endsHere(Interrupt interrupt) {
         boolean ends = raiseIfHere(interrupt);
         if (ends) {
-            messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+            Runnable acknowledge =
+                    () -> messenger.send(interrupt.sender(), Lane.URGENT, new Raised(interrupt.number()));
+            CompletableFuture<Void> passedOn = passedOn(interrupt.thread());
+            if (passedOn == null) {
+                acknowledge.run();
+            } else {
+                var _ = passedOn.thenRun(acknowledge);
+            }
         }
         return ends;
+    }
+
+    /** If the thread has passed interrupts on to a stand-in: completes once that has the last, which is when they count. */
+    private @Nullable CompletableFuture<Void> passedOn(ThreadId thread) {
+        ThreadSegment segment = segments.get(thread);
+        return segment == null || segment.lifetime() == null
+                ? null
+                : segment.lifetime().passedOn();
     }
 
     /** Raises the interrupt if this member has the head. Returns whether it has, or knows that the thread is over. */

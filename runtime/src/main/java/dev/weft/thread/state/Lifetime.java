@@ -40,8 +40,7 @@ public final class Lifetime implements Outcome {
     ThreadSegment standIn;
 
     /** Completes once the latest of those interrupts has been raised there. */
-    @Nullable
-    CompletableFuture<Void> passedOn;
+    private @Nullable CompletableFuture<Void> passedOn;
 
     private volatile boolean ended;
 
@@ -103,6 +102,10 @@ public final class Lifetime implements Outcome {
     /** An interrupt of this thread is on its way to the stand-in. */
     public void passingOn(CompletableFuture<Void> raised) {
         passedOn = raised;
+    }
+
+    public @Nullable CompletableFuture<Void> passedOn() {
+        return passedOn;
     }
 
     public void end(@Nullable Object result, @Nullable Throwable failure) {

@@ -213,4 +213,31 @@ class TimersTest {
         }
         assertThat(entered.count()).isEqualTo(10);
     }
+
+    @Test
+    void aRetrysAttemptHasItsInterruptOnceThatHasReturned() throws Exception {
+        List<Box> chain = Box.apart(3);
+        for (int round = 1; round <= 100; round++) {
+            Box gate = Box.beside(chain.getLast());
+            LogicalThread<Boolean> plan = Weft.start(
+                    Retry.DEFAULT,
+                    () -> Box.through(
+                            chain,
+                            () -> gate.locked(() -> {
+                                try {
+                                    gate.awaitCount(gate.add(1) + 1);
+                                    return Thread.interrupted();
+                                } catch (InterruptedException e) {
+                                    return true;
+                                }
+                            })));
+            gate.awaitCount(1);
+            Box.Code<Long> cancelAndOpen = () -> {
+                plan.interrupt();
+                return gate.add(1);
+            };
+            Box.through(round % 2 == 0 ? List.of() : List.of(gate), cancelAndOpen);
+            assertThat(plan.join(EVENTUALLY)).as("round %d", round).isTrue();
+        }
+    }
 }

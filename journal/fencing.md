@@ -46,10 +46,14 @@ second lost node.
 | The same, but only before the hold can be seen from outside | A round trip for each log line under a monitor |
 | Skip the outer handlers | Callers must get their error, and library code can swallow it |
 | Let the stuck member give up its lease | It fails all that member's threads, and the handler still runs |
-| List the thread, and keep the lost shards closed while it is listed | Built. It costs nothing until a handler is stuck |
+| List the thread, and keep the lost shards closed while it is listed | Built first. It costs nothing until a handler is stuck. But then all the lost node's objects failed their callers: 2 of 100,000 seeds had a thread fail long after every fault |
+| Free the monitors that were taken further in than the stuck frame | Not built. P1 would hold, and Java too releases them before an outer handler runs. But P7 keeps a lock until no part of its thread can run |
+| Keep only the lost shards' locks, and serve their objects | Built. Callers wait as for any lock of a stuck thread, and none fails. A JDK lock in such an object waits too |
+| And take the exact list from the head, if that has survived | Built. A dead head goes nowhere, so its call chain is complete. Its member already remembers the thread while it is listed, and the list travels in the view, so it needs no new message |
 
-**The price** is that one handler which is stuck in library code, further out than a lost node, keeps all that node's objects from being
-served. Their callers get an error that says so. We chose that over a lock that passes on early. A head that is stuck is the commoner
+**The price** that remains is paid when a handler is stuck in library code and its thread's head was on the lost node: all that node's locks wait.
+It cannot be lowered for free. The survivors see the same messages whether or not the head entered another monitor on its node just before the crash. So
+either every such entry waits for another node to hear of it, or P7 must assume that it happened. A head that is stuck is the commoner
 case, and costs only its own monitors: it knows them, so it answers the caller's question at once.
 
 The model caught the first form of the question, which asked only the members before the caller: after a callback, others lie between it

@@ -51,6 +51,11 @@ Without the rule for long outages, all 100 seeds of `two_out` are. With both, no
 One wrong guess was to stop watching a chain's members 2 s after a heartbeat last named them. The head may by then be waiting for
 the very member that is lost, and goes unreported for up to 4 s. 2 of 5,000 random seeds were late.
 
+A second was to stop watching a member once it was evicted, since its neighbours in the chain then tell the origin. In 1 of 100,000 seeds the only
+neighbour kept freezing, and had reported the head in between. `middle_lost_behind_blips` was late in 39 of 40 seeds, and now in none of 100. An evicted member
+now counts as silent like any other. Failing the call at the eviction would be wrong, since the head may have left that member. The same script shows
+that a first report can come later than 1.5 s, so a member's silence now counts from the report before.
+
 Another was to let load excuse every call. On three cores, power cuts a few seconds apart gave errors after 5.0 and 6.7 s: the cold nodes
 had said that they were busy, and no controller was left to evict them. So load no longer excuses a call that has waited to join (7.9 s in the next run) or for a shard that
 is out, or whose origin has lost its lease.

@@ -45,6 +45,11 @@ public interface View {
         return false;
     }
 
+    /** Whether a stuck thread may hold any lock of the shard, so that none must be given out. */
+    default boolean hasUnknownLocks(int shard) {
+        return false;
+    }
+
     ShardMap shards();
 
     /** One incarnation of a node or a client. Clients listen too, for interrupts, joins and the fate of threads. */
@@ -62,28 +67,29 @@ public interface View {
 
     /** A dead thread that has not stopped, with the hash of each monitor that it holds anywhere. */
     record Stuck(ThreadId thread, List<Long> monitors) {
-        /** No monitor has this hash. */
-        private static final long UNKNOWN = 0;
+        /** Among the monitors: it may also hold any that was on an evicted node. No monitor has this hash. */
+        public static final long UNKNOWN = 0;
 
-        public Stuck withUnknownMonitors() {
-            return new Stuck(
-                    thread, Stream.concat(monitors.stream(), Stream.of(UNKNOWN)).toList());
-        }
+        /** Among the monitors: they come from the thread's head, so it holds no others. No monitor has this hash. */
+        public static final long COMPLETE = 2;
 
-        /** Whether it may also hold any monitor that was on an evicted node. */
         public boolean hasUnknownMonitors() {
             return monitors.contains(UNKNOWN);
         }
 
         /**
-         * The shards for {@link #hasUnclaimedLoans}. Like a stuck thread's monitors, they must be known when a barrier
-         * ends, and outlast an evicted member's lease. So they are reported the same way, under a number that no thread has.
+         * The shards for {@link #hasUnclaimedLoans}, and the complements of those for {@link #hasUnknownLocks}. Like a
+         * stuck thread's monitors, they must be known when a barrier ends, and outlast an evicted member's lease. So they
+         * are reported the same way, under a number that no thread has.
          */
-        public static Stuck loans(long borrower, List<Long> shards) {
-            return new Stuck(new ThreadId(borrower, 0), shards);
+        public static Stuck shards(long member, Collection<Long> unclaimed, Collection<Long> locked) {
+            return new Stuck(
+                    new ThreadId(member, 0),
+                    Stream.concat(unclaimed.stream(), locked.stream().map(shard -> ~shard))
+                            .toList());
         }
 
-        public boolean isLoans() {
+        public boolean isShards() {
             return thread.number() == 0;
         }
     }

@@ -5,6 +5,7 @@ import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
 import dev.weft.thread.causality.Causality;
+import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.ThreadSegment;
@@ -18,7 +19,8 @@ record CallParts(
         WakeUps wakeUps,
         UnlockedWrites unlocked,
         Causality causality,
-        ResidentObjects residents) {
+        ResidentObjects residents,
+        Fencing fencing) {
 
     /** Those of the segment's own incarnation, which may be over. */
     static CallParts of(ThreadSegment segment) {

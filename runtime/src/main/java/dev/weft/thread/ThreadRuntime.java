@@ -312,14 +312,21 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void pin(int change) {
         ThreadSegment segment = segments.get();
-        if (segment != null) {
-            try (var _ = loop.lock()) {
-                segment.ownLocks().count(change);
-                if (segment.locks().held() <= 0) {
-                    CallParts.of(segment).residents().unpinAll(segment);
-                }
+        if (segment == null) {
+            return;
+        }
+        CallParts parts = CallParts.of(segment);
+        Frame frame = segment.frame();
+        try (var _ = loop.lock()) {
+            segment.ownLocks().count(change);
+            if (segment.locks().held() <= 0) {
+                parts.residents().unpinAll(segment);
+            }
+            if (change <= 0 || frame == null || parts.fencing().mayLockIn(segment, frame.resident.ref)) {
+                return;
             }
         }
+        segment.await(() -> parts.fencing().mayLockIn(segment, frame.resident.ref));
     }
 
     @Override

@@ -180,7 +180,8 @@ final class Wiring implements Upcalls {
         SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
-        callParts = new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents);
+        callParts =
+                new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing);
         threadParts = new ThreadParts(local, origin, joins, interrupts, loans, saveTracker);
         fencing.viewChanged(local.view());
     }

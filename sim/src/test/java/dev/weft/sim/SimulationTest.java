@@ -40,6 +40,21 @@ class SimulationTest {
     }
 
     @Test
+    void theErrorIsInTimeWhenOnlyANodeThatKeepsFreezingKnowsOfTheLostOne() throws InterruptedException {
+        assertPasses(30, Scenario.MIDDLE_LOST_BEHIND_BLIPS);
+    }
+
+    @Test
+    void aStuckHandlerKeepsALostNodesMonitorsButFailsNoCaller() throws InterruptedException {
+        assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_HEAD);
+    }
+
+    @Test
+    void aStuckHandlerKeepsOnlyItsThreadsMonitorsIfTheHeadCanNameThem() throws InterruptedException {
+        assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_MIDDLE);
+    }
+
+    @Test
     void theErrorIsInTimeWhenLeasesLapseFirst() throws InterruptedException {
         assertPasses(50, Scenario.LAPSE_THEN_LOSS);
     }

@@ -9,15 +9,19 @@ import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.LogicalThread;
+import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +33,33 @@ class CrashTest {
 
     private static final Semaphore LIBRARY = new Semaphore(0);
     private static final Semaphore HANDLER = new Semaphore(0);
+
+    @Shared
+    static class Safe {
+        private final ReentrantLock lock = new ReentrantLock();
+
+        static Safe on(String node) {
+            return Stream.generate(() -> Weft.get(Safe.class, UUID.randomUUID().toString()))
+                    .filter(safe -> safe.node().equals(node))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        /** Under its private lock. */
+        long sleep(Duration time) throws InterruptedException {
+            lock.lock();
+            try {
+                Thread.sleep(time);
+                return 0;
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
 
     /** A thread that has written under the first box's lock, and whose head is on the third box's node. */
     private record Chain(Box held, Box middle, Box head, LogicalThread<Object> thread, long token) {
@@ -180,19 +211,20 @@ class CrashTest {
         Box called = boxes.get(1);
         Box arrived = boxes.get(2);
         Box held = Box.beside(called); // no other node hears of this lock
+        Safe safe = Safe.on(called.node());
         LogicalThread<Long> thread = Weft.start(() -> outer.call(() -> {
             try {
                 return called.call(() -> held.locked(() -> {
                     held.add(1);
                     arrived.add(1);
-                    Thread.sleep(EVENTUALLY);
-                    return 0L;
+                    return safe.sleep(EVENTUALLY);
                 }));
             } finally {
                 HANDLER.acquireUninterruptibly();
             }
         }));
         arrived.awaitCount(1);
+        Thread.sleep(300); // the head is on its way back from telling us
         String node = called.node();
         long killedAt = System.nanoTime();
         Faults.kill(node);
@@ -201,14 +233,54 @@ class CrashTest {
         assertThat(outer.call(() -> HANDLER.hasQueuedThreads()))
                 .as("the handler is stuck")
                 .isTrue();
-        long calledAt = System.nanoTime();
-        assertFailsInTime(Weft.start(held::count), calledAt);
+        assertThat(retrying(held::node))
+                .as("a call without the monitor is served")
+                .isNotEqualTo(node);
+        LogicalThread<Long> rival = Weft.start(held::count);
+        LogicalThread<Long> privateRival = Weft.start(() -> safe.sleep(Duration.ZERO));
+        Thread.sleep(5_000);
+        assertThat(List.of(rival, privateRival)).as("the locks are still held").allMatch(LogicalThread::isAlive);
         assertThat(arrived.count()).isOne();
-        outer.call(() -> {
+        releaseHandler(outer);
+        assertThat(rival.join(EVENTUALLY)).isZero();
+        assertThat(privateRival.join(EVENTUALLY)).isZero();
+    }
+
+    @Test
+    void aHandlerThatIsStuckFurtherOutKeepsOnlyItsThreadsLocksIfTheHeadHasSurvived() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box outer = boxes.get(0);
+        Box called = boxes.get(1);
+        Box head = boxes.get(2);
+        Box held = Box.beside(called);
+        Box untouched = Box.beside(called);
+        LogicalThread<Long> thread = Weft.start(() -> outer.call(() -> {
+            try {
+                return called.call(() -> held.locked(() -> head.call(() -> head.awaitCount(head.add(1) + 1))));
+            } finally {
+                HANDLER.acquireUninterruptibly();
+            }
+        }));
+        head.awaitCount(1);
+        String node = called.node();
+        long killedAt = System.nanoTime();
+        Faults.kill(node);
+        assertFailsInTime(thread, killedAt);
+
+        LogicalThread<Long> rival = Weft.start(() -> retrying(held::count));
+        assertThat(Weft.start(() -> retrying(untouched::count)).join(EVENTUALLY))
+                .isZero();
+        Thread.sleep(3_000);
+        assertThat(rival.isAlive()).as("the stuck thread's lock is still held").isTrue();
+        releaseHandler(outer);
+        assertThat(rival.join(EVENTUALLY)).isZero();
+    }
+
+    private static void releaseHandler(Box beside) throws Exception {
+        beside.call(() -> {
             HANDLER.release();
             return true;
         });
-        assertThat(retrying(held::count)).isZero();
     }
 
     @Test

@@ -179,14 +179,13 @@ class EmbeddedTest {
 
     @Test
     void runsInProcessWithOrWithoutTheAgent() throws Exception {
-        for (boolean withAgent : List.of(false, true)) {
-            try (Command client = client(withAgent)) {
-                // With the agent, the JDK warns of the runtime's native library.
-                assertThat(client.awaitSuccess()
-                                .lines()
-                                .filter(line -> !line.isEmpty() && !line.startsWith("WARNING:")))
-                        .containsExactly("balance 11 true", "balance 11 true");
-            }
+        try (Command client = client(false)) {
+            assertThat(client.awaitSuccess().lines()).containsExactly("balance 11 true", "balance 11 true");
+        }
+        try (Command client = client(true)) {
+            // With the agent, the JDK warns of the runtime's native library.
+            assertThat(client.awaitSuccess().lines().filter(line -> !line.isEmpty() && !line.startsWith("WARNING:")))
+                    .containsExactly("balance 11 true", "balance 11 true");
         }
     }
 

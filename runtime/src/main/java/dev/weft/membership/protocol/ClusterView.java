@@ -39,7 +39,7 @@ public final class ClusterView implements View, Writable {
     private final Map<ThreadId, String> condemnedReasons;
     private final List<StuckOn> stuckOn;
     private final List<Stuck> stuck;
-    private final LongSet unclaimed = new LongOpenHashSet(0);
+    private final LongSet listedShards = new LongOpenHashSet(0);
     private final Layout shards;
 
     private ClusterView() {
@@ -80,8 +80,8 @@ public final class ClusterView implements View, Writable {
                 .toList();
         List<Stuck> reported =
                 stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
-        stuck = reported.stream().filter(entry -> !entry.isLoans()).toList();
-        reported.stream().filter(Stuck::isLoans).forEach(loans -> unclaimed.addAll(loans.monitors()));
+        stuck = reported.stream().filter(entry -> !entry.isShards()).toList();
+        reported.stream().filter(Stuck::isShards).forEach(entry -> listedShards.addAll(entry.monitors()));
         shards = base.shards.updated(new In(delta.shards()));
     }
 
@@ -190,7 +190,12 @@ public final class ClusterView implements View, Writable {
 
     @Override
     public boolean hasUnclaimedLoans(int shard) {
-        return !unclaimed.isEmpty() && unclaimed.contains(shard);
+        return !listedShards.isEmpty() && listedShards.contains(shard);
+    }
+
+    @Override
+    public boolean hasUnknownLocks(int shard) {
+        return !listedShards.isEmpty() && listedShards.contains(~shard);
     }
 
     /** All that the member last reported. */

@@ -43,8 +43,8 @@ public final class Deadlines {
     /** A call that is due within this is looked at in each tick, and not only in each period. */
     private static final long NEAR_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
-    /** A head is first reported at most this long after it passed a member, which may have been silent since. */
-    private static final long FIRST_REPORT_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
+    /** The least time that a member has to answer when a heartbeat first names it. */
+    private static final long FIRST_ANSWER_NANOS = Heartbeats.PERIOD_NANOS / 2;
 
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
     private static final class Watch {
@@ -138,7 +138,8 @@ public final class Deadlines {
             Peer peer = peers.get(member);
             if (peer == null) {
                 peer = new Peer();
-                peer.heardAt = now - Math.min(now - watch.progressAt, FIRST_REPORT_NANOS);
+                // The head passed it after the last report, and it may have been silent ever since.
+                peer.heardAt = now - Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS);
                 peer.pingedAt = peer.heardAt;
                 peers.put(member, peer);
             }
@@ -241,8 +242,9 @@ public final class Deadlines {
     }
 
     private boolean keepWatching(long member, Peer peer, long now) {
-        // By then each thread that named it has named another chain, or failed.
-        if (now - peer.namedAt > Limits.FAULT_TIMEOUT_NANOS || local.isGone(member)) {
+        // By then each thread that named it has named another chain, or failed. An eviction changes nothing here: the
+        // head may have left that member, and if it has not, those that know so may be paused.
+        if (now - peer.namedAt > Limits.FAULT_TIMEOUT_NANOS) {
             silent.remove(member);
             return false;
         }
@@ -250,7 +252,8 @@ public final class Deadlines {
             silent.add(member);
         }
         // A member with a head of this origin's speaks by itself, a tick late at most.
-        if (now - Math.max(peer.heardAt, peer.pingedAt) > Heartbeats.PERIOD_NANOS + Limits.TICK_NANOS) {
+        if (now - Math.max(peer.heardAt, peer.pingedAt) > Heartbeats.PERIOD_NANOS + Limits.TICK_NANOS
+                && !local.isGone(member)) {
             peer.pingedAt = now;
             local.send(member, Links.Lane.URGENT, new Ping());
         }
@@ -276,8 +279,11 @@ public final class Deadlines {
 
     private @Nullable String silence(Watch watch) {
         for (int i = 0; i < watch.chain.length && !silent.isEmpty(); i++) {
-            if (silent.contains(watch.chain[i])) {
-                return local.nameOf(watch.chain[i]) + " has not answered " + local.nameOf(local.self) + " for 4 s";
+            long member = watch.chain[i];
+            if (silent.contains(member)) {
+                return local.isGone(member)
+                        ? local.view().describeGone(member)
+                        : local.nameOf(member) + " has not answered " + local.nameOf(local.self) + " for 4 s";
             }
         }
         return null;

@@ -1,6 +1,7 @@
 package dev.weft.thread.fencing;
 
 import dev.weft.membership.View;
+import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.fencing.DeadThread.State;
@@ -10,8 +11,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +23,9 @@ import org.slf4j.LoggerFactory;
  * What this member tells the controllers' barrier: the epoch up to which its dead threads have stopped or are listed,
  * and what must stay locked or closed for those listed.
  *
- * <p>A stuck thread keeps its monitors. If {@linkplain LostMonitors#areUnknown nobody can name them}, it keeps every
- * shard that loses its primary closed instead, and every object that was lent to an evicted node.
+ * <p>A stuck thread keeps its monitors. If this member {@linkplain DeadThread#hasUnknownMonitors cannot name them}, it
+ * keeps all locks of every shard that loses its primary, and every object that was lent to an evicted node. The member
+ * that had the head can name them. If that one is alive, it lists the thread too, until the others have copied its list.
  */
 final class BarrierReport {
     private static final Logger LOG = LoggerFactory.getLogger(BarrierReport.class);
@@ -32,7 +37,10 @@ final class BarrierReport {
     private final Set<DeadThread> stuck = new LinkedHashSet<>();
     private final Set<DeadThread> closingShards = new LinkedHashSet<>();
 
-    /** Shards that are closed for unknown monitors. It only grows until no such thread is left. */
+    /** Threads whose heads died here, and whose monitors some member says it cannot name. */
+    private final Set<DeadThread> wanted = new LinkedHashSet<>();
+
+    /** Shards that are locked for unknown monitors. It only grows until no such thread is left. */
     private final Set<Long> lostShards = new TreeSet<>();
 
     /** @param unclaimedLoans the shards of which this member has objects that their primaries may not know of */
@@ -62,6 +70,20 @@ final class BarrierReport {
         closingShards.add(thread);
     }
 
+    /** The view lists other threads than before. {@code find} gives this member's record of one, if it has any. */
+    void listsChanged(List<View.Stuck> lists, Function<ThreadId, @Nullable DeadThread> find) {
+        wanted.clear();
+        for (View.Stuck listed : lists) {
+            DeadThread thread = find.apply(listed.thread());
+            if (thread != null) {
+                thread.learn(listed);
+                if (listed.hasUnknownMonitors() && thread.knowsAllMonitors()) {
+                    wanted.add(thread);
+                }
+            }
+        }
+    }
+
     Collection<DeadThread> stuck() {
         return stuck;
     }
@@ -80,23 +102,19 @@ final class BarrierReport {
             epoch = Math.min(epoch, thread.lastReportableEpoch);
         }
         List<View.Stuck> listed = new ArrayList<>();
-        for (DeadThread thread : stuck) {
-            View.Stuck entry = new View.Stuck(thread.segment.id, thread.monitors);
-            listed.add(thread.lostMonitors.areUnknown() ? entry.withUnknownMonitors() : entry);
-        }
-        updateLostShards(listed.stream().anyMatch(View.Stuck::hasUnknownMonitors));
-        Set<Long> shards = new TreeSet<>(unclaimedLoans.get());
-        shards.addAll(lostShards);
-        closingShards.forEach(thread -> shards.addAll(thread.closedShards));
-        if (!shards.isEmpty()) {
-            listed.add(View.Stuck.loans(local.self, List.copyOf(shards)));
+        Stream.concat(stuck.stream(), wanted.stream()).distinct().forEach(thread -> listed.add(thread.listing()));
+        updateLostShards(stuck.stream().anyMatch(DeadThread::hasUnknownMonitors));
+        Set<Long> closed = new TreeSet<>(unclaimedLoans.get());
+        closingShards.forEach(thread -> closed.addAll(thread.closedShards));
+        if (!closed.isEmpty() || !lostShards.isEmpty()) {
+            listed.add(View.Stuck.shards(local.self, closed, lostShards));
         }
         local.membership.report(epoch, listed);
     }
 
     /**
-     * A lost shard recovers until its fence is stable, and so until after this report. One that is closed already is
-     * taken over, since the member that closed it may be the lost one.
+     * A lost shard recovers until its fence is stable, and so until after this report. One that is closed or locked already
+     * is taken over, since the member that listed it may be the lost one.
      */
     private void updateLostShards(boolean anyUnknown) {
         if (!anyUnknown) {
@@ -107,11 +125,12 @@ final class BarrierReport {
         ShardMap map = view.shards();
         int before = lostShards.size();
         IntStream.range(0, map.count())
-                .filter(shard -> map.isRecovering(shard) || view.hasUnclaimedLoans(shard))
+                .filter(shard ->
+                        map.isRecovering(shard) || view.hasUnclaimedLoans(shard) || view.hasUnknownLocks(shard))
                 .forEach(shard -> lostShards.add((long) shard));
         if (lostShards.size() > before) {
             LOG.warn(
-                    "{} shards of lost nodes stay closed until the dead threads that had called those nodes have stopped",
+                    "The locks of {} shards of lost nodes are kept for dead threads that had called those nodes",
                     lostShards.size());
         }
     }

@@ -1,10 +1,13 @@
 package dev.weft.thread.fencing;
 
+import dev.weft.membership.View;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One member's record of a dead thread, from its {@link Death} until it is fenced. */
 final class DeadThread {
@@ -43,8 +46,8 @@ final class DeadThread {
     final TerminationEcho echo;
     final LostMonitors lostMonitors;
 
-    /** The monitors and private locks that the thread held anywhere, as far as this member knows. */
-    final List<Long> monitors;
+    /** The monitors and private locks that the thread held anywhere, as far as this member knows. It only grows. */
+    private final Set<Long> monitors = new LinkedHashSet<>();
 
     /** Shards whose next primaries must open no object until the thread is fenced. */
     final List<Long> closedShards = new ArrayList<>(0);
@@ -60,16 +63,43 @@ final class DeadThread {
     DeadThread(ThreadSegment segment, Death death, TerminationEcho.Cluster cluster) {
         this.segment = segment;
         this.death = death;
-        monitors = new ArrayList<>(segment.callChain().monitors());
+        monitors.addAll(segment.callChain().monitors());
         monitors.addAll(segment.locks().anchoredObjects());
         List<TerminationEcho.Callee> callees = callees(segment);
         Outcall call = segment.calls.outcall();
         boolean entering = call != null && call.enters && call.reply() != null;
         echo = new TerminationEcho(cluster, segment.id, death.reason);
         echo.begin(segment.callChain(), callees);
-        lostMonitors = new LostMonitors(
-                cluster, segment.id, death.reason, segment.callChain(), callees, segment.hasHead() && !entering);
+        boolean hasHead = segment.hasHead() && !entering;
+        lostMonitors = new LostMonitors(cluster, segment.id, death.reason, segment.callChain(), callees, hasHead);
         segment.locks().anchorMembers().forEach(lostMonitors::alsoUses);
+        // A dead head goes nowhere. The anchors name the private locks here only once it has left.
+        if (hasHead && segment.locks().held() == 0) {
+            monitors.add(View.Stuck.COMPLETE);
+        }
+    }
+
+    boolean knowsAllMonitors() {
+        return monitors.contains(View.Stuck.COMPLETE);
+    }
+
+    /** Whether the thread may hold monitors that this member cannot name. */
+    boolean hasUnknownMonitors() {
+        return lostMonitors.areUnknown() && !knowsAllMonitors();
+    }
+
+    /** Takes over what another member lists for the thread, since that member may be lost or stop listing it. */
+    void learn(View.Stuck listed) {
+        monitors.addAll(listed.monitors());
+        monitors.remove(View.Stuck.UNKNOWN);
+    }
+
+    View.Stuck listing() {
+        List<Long> listed = new ArrayList<>(monitors);
+        if (hasUnknownMonitors()) {
+            listed.add(View.Stuck.UNKNOWN);
+        }
+        return new View.Stuck(segment.id, listed);
     }
 
     /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */

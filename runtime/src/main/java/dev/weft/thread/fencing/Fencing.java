@@ -115,7 +115,14 @@ public final class Fencing implements TerminationEcho.Cluster {
         interrupts.died(segment);
         segment.wake();
         dead.add(thread);
+        if (stuckThreads.contains(segment.id)) {
+            shareLists();
+        }
         return thread;
+    }
+
+    private void shareLists() {
+        report.listsChanged(stuck, thread -> dead.get(segments.get(thread)));
     }
 
     /** Null if the thread is fenced here, or has no part here. */
@@ -152,7 +159,12 @@ public final class Fencing implements TerminationEcho.Cluster {
             }
         });
         boolean anyGone = evictionScan.viewChanged(view);
-        if (readStuck(view) || anyGone || view.stableEpoch() != stableEpoch) {
+        boolean listsChanged = readStuck(view);
+        if (listsChanged) {
+            shareLists();
+            report();
+        }
+        if (listsChanged || anyGone || view.stableEpoch() != stableEpoch) {
             dead.reviewAllSoon();
         }
         stableEpoch = view.stableEpoch();
@@ -195,9 +207,23 @@ public final class Fencing implements TerminationEcho.Cluster {
         }
     }
 
-    /** Whether some member lists a stuck thread that holds the object's monitor. */
+    /** Whether some member lists a stuck thread that holds the object's monitor, or may. */
     public boolean isStuckIn(Ref ref) {
-        return !stuckMonitors.isEmpty() && stuckMonitors.contains(local.monitorNames.of(ref));
+        return !stuckMonitors.isEmpty() && (stuckMonitors.contains(local.monitorNames.of(ref)) || hasUnknownLocks(ref));
+    }
+
+    /** A step: done once no stuck thread holds a private lock in the object, or may. */
+    public boolean mayLockIn(ThreadSegment segment, Ref ref) {
+        if (!stuckMonitors.isEmpty() && (isLockedByStuck(ref) || hasUnknownLocks(ref))) {
+            local.retryLater(segment);
+            return false;
+        }
+        return true;
+    }
+
+    private boolean hasUnknownLocks(Ref ref) {
+        View view = local.view();
+        return view.hasUnknownLocks(ref.shard(view.shards().count()));
     }
 
     /**

@@ -22,8 +22,8 @@ import java.util.List;
  *   <li>The eviction may come at any time before the thread is fenced, so {@link TerminationEcho} keeps such a member
  *       from forgetting it.
  *   <li>An answer waits only for the part on the member that gives it, so these waits form no cycle.
- *   <li>Only the callee of an open call knows which monitors that call has taken. If it is lost, any of its objects may
- *       be held.
+ *   <li>The caller of an open call does not know which monitors that call has taken. If the callee is lost, any of its
+ *       objects may be held, until the head says which; see {@link BarrierReport}.
  * </ul>
  */
 final class LostMonitors {
@@ -131,7 +131,7 @@ final class LostMonitors {
         return !awaited.isEmpty();
     }
 
-    /** Whether the thread may hold monitors that no live member can name. */
+    /** Whether the thread may hold monitors that this member has not heard of. */
     boolean areUnknown() {
         return openCallee != 0 && cluster.isGone(openCallee);
     }

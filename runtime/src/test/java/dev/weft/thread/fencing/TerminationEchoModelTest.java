@@ -133,6 +133,9 @@ class TerminationEchoModelTest {
         private long monitors;
         private boolean freed;
 
+        /** Set once the head has died on a member. From then on its list may stand in for the unknown monitors. */
+        private @Nullable List<Long> headsMonitors;
+
         Run(int seed, Omitted omitted) {
             this.random = new SplittableRandom(seed);
             this.omitted = omitted;
@@ -220,7 +223,8 @@ class TerminationEchoModelTest {
             }
 
             private boolean isListed(long monitor) {
-                return anyListing(listed -> listed.unknown || listed.monitors.contains(monitor));
+                boolean mayBeHeld = headsMonitors == null || headsMonitors.contains(monitor);
+                return anyListing(listed -> (listed.unknown && mayBeHeld) || listed.monitors.contains(monitor));
             }
 
             void strike() {
@@ -414,6 +418,9 @@ class TerminationEchoModelTest {
                     here.afterEpoch = fence;
                     here.echo.begin(here.callChain, callees(here));
                     here.monitorsAtDeath = here.callChain.monitors();
+                    if (here.head) {
+                        headsMonitors = here.monitorsAtDeath;
+                    }
                     here.lostMonitors = new LostMonitors(this, THREAD, "", here.callChain, callees(here), here.head);
                     here.lostMonitors.askIfNeeded();
                     mustReview = true;

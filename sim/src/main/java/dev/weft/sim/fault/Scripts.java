@@ -77,6 +77,74 @@ public final class Scripts {
         });
     }
 
+    /**
+     * The middle node of a new chain is lost. The only other node that knows of it freezes twice, each time for less than a
+     * lease, and in between reports the head as at work.
+     */
+    public void middleLostBehindBlips() {
+        List<Ref> objects = objectsApart(2);
+        List<Ref> chain = List.of(objects.get(0), objects.get(1), objects.get(0));
+        MemberHost origin = cluster.clients.getFirst();
+        MemberHost blipping = owner(objects.get(0));
+        MemberHost middle = owner(objects.get(1));
+        workload.sleepAtEndOf(chain, origin, 0); // an object's first call saves, which takes time
+        workload.stop(); // other threads would make the origin watch the middle node
+        faults.after(timeline.between(10 * SECOND, 11 * SECOND), () -> {
+            Plan plan = workload.sleepAtEndOf(chain, origin, SLEEP_NANOS);
+            faults.after(20 * MILLI, () -> {
+                long first = timeline.between(2_200 * MILLI, 2_450 * MILLI);
+                pause(middle, 9 * SECOND);
+                pause(blipping, first);
+                faults.after(first + 150 * MILLI, () -> pause(blipping, 2_700 * MILLI));
+                expectErrorInTime(plan);
+            });
+        });
+    }
+
+    /**
+     * A node is lost with two monitors of a thread whose head is there too, and whose handler further out is stuck. Only
+     * the lost node knew of the inner one. Calls without a monitor go on, and the others wait for the handler.
+     */
+    public void stuckBeforeALostHead() {
+        stuckBeforeALostNode(false);
+    }
+
+    /** The same, but the head is on a third node and can name the monitors. So no other is kept. */
+    public void stuckBeforeALostMiddle() {
+        stuckBeforeALostNode(true);
+    }
+
+    private void stuckBeforeALostNode(boolean headSurvives) {
+        List<Ref> lockable = workload.lockedObjects();
+        MemberHost lost = cluster.nodes.stream()
+                .max(Comparator.comparingLong(node ->
+                        lockable.stream().filter(ref -> owner(ref) == node).count()))
+                .orElseThrow();
+        List<Ref> onLost = lockable.stream().filter(ref -> owner(ref) == lost).toList();
+        List<Ref> others =
+                objectsApart(3).stream().filter(ref -> owner(ref) != lost).toList();
+        List<Ref> chain = List.of(others.get(0), onLost.get(0), onLost.get(1), others.get(1))
+                .subList(0, headSurvives ? 4 : 3);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop(); // the chain takes its monitors in no set order
+        faults.after(20 * SECOND, () -> workload.stickInHandler(chain, origin, 20 * SECOND));
+        faults.after(21 * SECOND, () -> kill(lost, 2 * SECOND));
+        faults.after(28 * SECOND, () -> {
+            Plan visitor = workload.call(onLost.get(1), false, origin);
+            Plan rival = workload.call(onLost.get(1), true, origin);
+            Plan stranger = workload.call(onLost.get(2), true, origin);
+            faults.after(6 * SECOND, () -> {
+                expect(visitor.succeeded, "Progress", visitor + " needs no monitor, but was not served");
+                expect(!rival.isDone(), "P7", rival + " has not waited for the handler");
+                expect(!headSurvives || stranger.succeeded, "Progress", stranger + " waits for a free monitor");
+            });
+            faults.after(
+                    20 * SECOND,
+                    () -> expect(
+                            rival.succeeded && stranger.succeeded, "Progress", "a caller was not served in the end"));
+        });
+    }
+
     /** The controllers freeze first, so leases lapse, and then the last node of a chain does. */
     public void lapseThenLoss() {
         List<Ref> chain = objectsApart(timeline.random.nextInt(2, 4));

@@ -232,7 +232,7 @@ final class Interpreter {
         if (step.handler == Step.Handler.WRITE) {
             write(step, 0);
         } else if (step.handler == Step.Handler.STUCK) {
-            park(timeline.between(Timeline.SECOND / 2, 6 * Timeline.SECOND), false);
+            park(step.nanos > 0 ? step.nanos : timeline.between(Timeline.SECOND / 2, 6 * Timeline.SECOND), false);
         } else {
             for (int i = 0; i < SPINS; i++) {
                 park(SPIN_NANOS, false);

@@ -18,6 +18,7 @@ public final class Plan {
     public @Nullable Place origin;
     public long startedAt;
     public boolean ended;
+    public boolean succeeded;
     boolean begun;
 
     /** The released writes that the thread has read or made. */

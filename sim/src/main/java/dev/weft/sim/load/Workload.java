@@ -113,6 +113,11 @@ public final class Workload {
         return Planner.REFS;
     }
 
+    /** The objects whose monitors plans take. */
+    public List<Ref> lockedObjects() {
+        return Planner.REFS.subList(0, Planner.OBJECTS);
+    }
+
     /** Starts a thread that calls from each object into the next, takes no lock, and sleeps in the last. */
     public Plan sleepAtEndOf(List<Ref> chain, MemberHost origin, long nanos) {
         Plan plan = new Plan(plans.size(), false);
@@ -133,6 +138,34 @@ public final class Workload {
         plan.root
                 .add(Step.Kind.CALL, objects().indexOf(lock))
                 .add(Step.Kind.VISIT, objects().indexOf(callee));
+        launch(plan, origin);
+        return plan;
+    }
+
+    /**
+     * Starts a thread that takes the monitor of each object in turn, and sleeps in the last. Once it has failed, its
+     * handler in the first is stuck in library code for that long.
+     */
+    public Plan stickInHandler(List<Ref> chain, MemberHost origin, long nanos) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        Step at = plan.root;
+        for (Ref ref : chain) {
+            at = at.add(Step.Kind.CALL, objects().indexOf(ref));
+        }
+        at.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        Step outermost = plan.root.children.getFirst();
+        outermost.handler = Step.Handler.STUCK;
+        outermost.nanos = nanos;
+        launch(plan, origin);
+        return plan;
+    }
+
+    /** Starts a thread that makes one call, with the object's monitor or without. */
+    public Plan call(Ref ref, boolean locks, MemberHost origin) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        plan.root.add(locks ? Step.Kind.CALL : Step.Kind.VISIT, objects().indexOf(ref));
         launch(plan, origin);
         return plan;
     }
@@ -333,6 +366,7 @@ public final class Workload {
         live.remove(plan);
         if (failure == null) {
             succeeded++;
+            plan.succeeded = true;
             // The runtime never sees an ordinary thread end. One that is interrupted outside all shared calls meets
             // what it
             // has inherited only at its next call, and until then its interrupt acknowledges nothing.

@@ -29,6 +29,13 @@ Measured with `peak` on 3 nodes and 3 vCPUs of a busy AMD EPYC guest, with data 
 The medians differ by 1.8%, but like runs differ by 15% and more: other work on the machine rose during the last two pairs. The profile is the
 better estimate. A first comparison at 4,000 plans/s was abandoned, since it filled the three cores.
 
+## A hot key or a slow method
+
+A second trial could not tell those apart: the slowest calls name an object, but not how often it was called. Counting only the objects in that
+list would miss a hot one whose calls are all quick. The sampled rates of `weft locks` have no method and no time. So each method keeps
+eight objects a minute by Space-Saving, weighted by time. Only the sums since an object got its place are shown, because the
+algorithm's own estimates would give each of eight arbitrary objects an eighth of an even load.
+
 ## Metrics
 
 Keys are never labels, as there are millions. Series are by member, like all others, so that a silent node dents no sum. With the usual 28 buckets, three

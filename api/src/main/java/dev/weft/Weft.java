@@ -67,8 +67,9 @@ public final class Weft {
 
     /**
      * As {@link #start(Callable)}, but runs the task again, on a new thread, each time that it ends with {@link
-     * ThreadFailedError}. The handle stands for all the attempts: an interrupt reaches the present one and prevents any
-     * more, and a join gives the last one's outcome. A failed attempt's releases may stay, so make the task repeatable.
+     * ThreadFailedError}, or with the exception from joining a thread or a future that did. The handle stands for all
+     * the attempts: an interrupt reaches the present one and prevents any more, and a join gives the last one's
+     * outcome. A failed attempt's releases may stay, so make the task repeatable.
      */
     public static <V> LogicalThread<V> start(Retry retry, Callable<V> task) {
         return Attempts.start(Backends.current(), null, retry, task);

@@ -5,6 +5,7 @@ import dev.weft.Retry;
 import dev.weft.ThreadFailedError;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class Attempts<V> implements Callable<V> {
             try {
                 return outcomeOf(startAttempt(number));
             } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof ThreadFailedError failure)) {
+                if (!(unwrapped(e) instanceof ThreadFailedError failure)) {
                     throw SharedClasses.rethrow(Objects.requireNonNull(e.getCause()));
                 }
                 if (cancelled || Thread.interrupted()) {
@@ -61,6 +62,13 @@ public final class Attempts<V> implements Callable<V> {
             }
             Thread.sleep(backoff.after(number));
         }
+    }
+
+    /** What a thread or a future threw, however many joins have passed it on. */
+    private static @Nullable Throwable unwrapped(@Nullable Throwable thrown) {
+        return thrown instanceof ExecutionException || thrown instanceof CompletionException
+                ? unwrapped(thrown.getCause())
+                : thrown;
     }
 
     private LogicalThread<V> startAttempt(int number) {

@@ -69,10 +69,24 @@ public final class Callbacks {
         return timers;
     }
 
+    /** A transient field only serves to drop the timers that were saved. No timer may be set in it. */
+    public void refuseTransientTimers() {
+        if (timers != null && Modifier.isTransient(timers.getModifiers())) {
+            throw new RefusedError(type.getName() + "." + timers.getName() + " is transient, so its timers would not be"
+                    + " saved and could never fire. Remove `transient`, and make the field final.");
+        }
+    }
+
     /** Null unless the object has timers in a saved field. */
     public @Nullable Timers timersOf(Object object) {
+        return timers == null || Modifier.isTransient(timers.getModifiers()) ? null : anyTimersOf(object);
+    }
+
+    /** Those of a transient field too. */
+    @Nullable
+    Timers anyTimersOf(Object object) {
         try {
-            return timers == null || Modifier.isTransient(timers.getModifiers()) ? null : (Timers) timers.get(object);
+            return timers == null ? null : (Timers) timers.get(object);
         } catch (IllegalAccessException e) {
             throw new IllegalStateException("cannot read " + timers, e);
         }

@@ -154,7 +154,7 @@ final class InProcess implements Backend, TestSession {
         ScopedValue.where(CONSTRUCTING, slot)
                 .run(() -> Callbacks.of(slot.name.type).onLoad(made));
         slot.object = made;
-        Timers timers = slot.timers();
+        Timers timers = Callbacks.of(slot.name.type).anyTimersOf(made);
         if (timers != null) {
             timerOwners.put(timers, slot);
         }
@@ -177,6 +177,7 @@ final class InProcess implements Backend, TestSession {
     }
 
     private TimerOwner owner(Slot slot, Timers timers) {
+        Callbacks.of(slot.name.type).refuseTransientTimers();
         return new TimerOwner(slot.name.type, timers) {
             @Override
             protected long nowMillis() {

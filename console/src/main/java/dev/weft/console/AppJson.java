@@ -27,7 +27,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -102,6 +104,14 @@ final class AppJson {
         try (JsonParser parser = new CheckedNumbers(MAPPER.treeAsTokens(json))) {
             return MAPPER.readValue(parser, MAPPER.constructType(type));
         }
+    }
+
+    /** Where in the value the error lies, such as {@code .stops[2].due}. */
+    static String pathOf(JacksonException error) {
+        return error.getPath().stream()
+                .map(step ->
+                        step.getPropertyName() != null ? "." + step.getPropertyName() : "[" + step.getIndex() + "]")
+                .collect(Collectors.joining());
     }
 
     private static final class AsText<T> extends ValueSerializer<T> {

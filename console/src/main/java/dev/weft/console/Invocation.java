@@ -45,12 +45,9 @@ record Invocation(
         }
         JsonNode args = request.path("args");
         JsonNode mustExist = request.path("mustExist");
-        if (!FIELDS.containsAll(request.propertyNames())
-                || !Stream.of("class", "key", "method")
-                        .allMatch(field -> request.path(field).isString())
-                || !(args.isArray() || args.isMissingNode())
-                || !(mustExist.isBoolean() || mustExist.isMissingNode())) {
-            throw new HttpError(400, "the body has the wrong shape; " + SHAPE);
+        String flaw = flaw(request);
+        if (flaw != null) {
+            throw new HttpError(400, "the body has the wrong shape: " + flaw + "; " + SHAPE);
         }
         String className = request.get("class").stringValue();
         String key = request.get("key").stringValue();
@@ -66,6 +63,30 @@ record Invocation(
                 method,
                 arguments(method, args),
                 digest(request));
+    }
+
+    /** Null if the request has the right fields, of the right types. */
+    private static @Nullable String flaw(JsonNode request) {
+        if (!request.isObject()) {
+            return "it is not an object";
+        }
+        for (String field : request.propertyNames()) {
+            if (!FIELDS.contains(field)) {
+                return "the field \"" + field + "\" is not known";
+            }
+        }
+        for (String field : List.of("class", "key", "method")) {
+            if (!request.path(field).isString()) {
+                return "the field \"" + field + (request.has(field) ? "\" is not a string" : "\" is missing");
+            }
+        }
+        if (request.has("args") && !request.get("args").isArray()) {
+            return "the field \"args\" is not an array";
+        }
+        if (request.has("mustExist") && !request.get("mustExist").isBoolean()) {
+            return "the field \"mustExist\" is not true or false";
+        }
+        return null;
     }
 
     String name() {
@@ -132,8 +153,12 @@ record Invocation(
             try {
                 arguments[i] = AppJson.read(args.get(i), types[i]);
             } catch (JacksonException e) {
+                String argument = "args[" + i + "]";
+                String place = e.getPath().isEmpty() ? "" : "at " + argument + AppJson.pathOf(e) + ": ";
                 throw new HttpError(
-                        400, "args[" + i + "] is not a " + types[i].getTypeName() + ": " + e.getOriginalMessage(), e);
+                        400,
+                        argument + " is not a " + types[i].getTypeName() + ": " + place + e.getOriginalMessage(),
+                        e);
             }
         }
         return arguments;

@@ -9,16 +9,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 
 /**
  * Where the time of the last minutes' calls went.
  *
- * @param by the part of their time that both lists are ranked by
+ * @param by the part of their time that the lists are ranked by
  * @param methods first those whose calls have taken the most in all
+ * @param busiest the objects that have taken a large share of a method's time, first those that have taken the most
  * @param slowest at most one call for each method of each object
  */
-public record SlowCalls(String by, int minutes, List<Method> methods, List<Call> slowest, Coverage coverage) {
+public record SlowCalls(
+        String by, int minutes, List<Method> methods, List<Busy> busiest, List<Call> slowest, Coverage coverage) {
+    /** The least share for which an object is listed. */
+    private static final int BUSY_PERCENT = 5;
+
+    private record Target(MethodName method, String key) {}
+
     /** A {@link CallTime}, in milliseconds. */
     public record Millis(double total, double own, double onward, double lock, double waiting) {
         static Millis of(CallTime sum, long calls) {
@@ -40,6 +48,14 @@ public record SlowCalls(String by, int minutes, List<Method> methods, List<Call>
     public record Method(
             String type, String method, long calls, Millis meanMillis, double longestMillis, String longestKey) {}
 
+    /**
+     * One method of one object.
+     *
+     * @param calls may leave some out, if the method has run in many objects
+     * @param percent its share of the method's time, by the rank
+     */
+    public record Busy(String type, String key, String method, long calls, long percent, Millis meanMillis) {}
+
     /** One call, which ended that long ago. */
     public record Call(
             String type, String key, String method, String thread, String member, Millis millis, long agoMillis) {}
@@ -50,19 +66,20 @@ public record SlowCalls(String by, int minutes, List<Method> methods, List<Call>
             throw new IllegalArgumentException("minutes takes 1 to " + RecentCalls.MINUTES + ", not " + minutes);
         }
         List<From<RecentCalls>> answers = survey.askAll(new Query.Recent(minutes, by), RecentCalls::read);
-        return new SlowCalls(
-                by.toString(),
-                minutes,
-                methods(answers, by, limit),
-                slowest(survey, answers, by, limit),
-                survey.coverage());
-    }
-
-    private static List<Method> methods(List<From<RecentCalls>> answers, CallTime.Rank by, int limit) {
         Map<MethodName, RecentCalls.Method> sums = new HashMap<>();
         for (From<RecentCalls> answer : answers) {
             answer.row().methods().forEach(method -> sums.merge(method.name(), method, RecentCalls.Method::plus));
         }
+        return new SlowCalls(
+                by.toString(),
+                minutes,
+                methods(sums, by, limit),
+                busiest(answers, sums, by, limit),
+                slowest(survey, answers, by, limit),
+                survey.coverage());
+    }
+
+    private static List<Method> methods(Map<MethodName, RecentCalls.Method> sums, CallTime.Rank by, int limit) {
         return sums.values().stream()
                 .filter(method -> method.sum().get(by) > 0)
                 .sorted(Comparator.comparingLong(method -> -method.sum().get(by)))
@@ -77,8 +94,38 @@ public record SlowCalls(String by, int minutes, List<Method> methods, List<Call>
                 .toList();
     }
 
+    private static List<Busy> busiest(
+            List<From<RecentCalls>> answers, Map<MethodName, RecentCalls.Method> sums, CallTime.Rank by, int limit) {
+        Map<Target, RecentCalls.Key> keys = new HashMap<>();
+        for (From<RecentCalls> answer : answers) {
+            for (RecentCalls.Method method : answer.row().methods()) {
+                method.busiest()
+                        .forEach(key -> keys.merge(new Target(method.name(), key.key()), key, RecentCalls.Key::plus));
+            }
+        }
+        return keys.entrySet().stream()
+                .sorted(Comparator.comparingLong(
+                        entry -> -entry.getValue().sum().get(by)))
+                .map(entry ->
+                        busy(Objects.requireNonNull(sums.get(entry.getKey().method())), entry.getValue(), by))
+                .filter(busy -> busy.percent() >= BUSY_PERCENT)
+                .limit(limit)
+                .toList();
+    }
+
+    private static Busy busy(RecentCalls.Method method, RecentCalls.Key key, CallTime.Rank by) {
+        long percent =
+                Math.round(100.0 * key.sum().get(by) / Math.max(1, method.sum().get(by)));
+        return new Busy(
+                method.name().type(),
+                key.key(),
+                method.name().method(),
+                key.calls(),
+                percent,
+                Millis.of(key.sum(), key.calls()));
+    }
+
     private static List<Call> slowest(Survey survey, List<From<RecentCalls>> answers, CallTime.Rank by, int limit) {
-        record Target(MethodName method, String key) {}
         Comparator<From<RecentCalls.Call>> slowestFirst =
                 Comparator.comparingLong(call -> -call.row().time().get(by));
         Map<Target, From<RecentCalls.Call>> slowest = new HashMap<>();

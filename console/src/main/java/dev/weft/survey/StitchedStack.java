@@ -22,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path from its start to its head
  * @param moving the members' parts did not fit together, because the thread moved while they were taken
+ * @param attempt if the thread is a retry's handle, the stack of the attempt that is running
  */
-public record StitchedStack(ThreadSummary thread, List<Step> path, boolean moving, Coverage coverage) {
-    private static final int ATTEMPTS = 3;
+public record StitchedStack(
+        ThreadSummary thread,
+        List<Step> path,
+        boolean moving,
+        @Nullable StitchedStack attempt,
+        Coverage coverage) {
+    private static final int TRIES = 3;
 
     /**
      * A stretch of the stack on one member, in one object or none.
@@ -37,14 +43,31 @@ public record StitchedStack(ThreadSummary thread, List<Step> path, boolean movin
 
     /** Throws {@link NoSuchThreadException} if no part of it is found. */
     public static StitchedStack of(Survey survey, ThreadId thread) throws InterruptedException {
-        for (int attempt = 1; ; attempt++) {
+        for (int tries = 1; ; tries++) {
             List<From<Presence>> parts = parts(survey, thread, true);
             List<Step> path = new ArrayList<>();
             boolean fits = stitch(survey, thread, parts, path);
-            if (fits || attempt == ATTEMPTS) {
-                return new StitchedStack(ThreadSummary.of(survey, thread, parts), path, !fits, survey.coverage());
+            if (fits || tries == TRIES) {
+                StitchedStack attempt = attemptOf(survey, parts);
+                return new StitchedStack(
+                        ThreadSummary.of(survey, thread, parts), path, !fits, attempt, survey.coverage());
             }
         }
+    }
+
+    private static @Nullable StitchedStack attemptOf(Survey survey, List<From<Presence>> parts)
+            throws InterruptedException {
+        for (From<Presence> part : parts) {
+            ThreadId attempt = part.row().attempt();
+            if (attempt != null) {
+                try {
+                    return of(survey, attempt);
+                } catch (NoSuchThreadException _) {
+                    return null; // it has ended, and the next has not begun
+                }
+            }
+        }
+        return null;
     }
 
     /** Follows the thread from its origin, so that few members are asked. Where the trail is broken, asks them all. */

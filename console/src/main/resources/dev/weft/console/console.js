@@ -180,13 +180,17 @@ function bar(millis, longest) {
   return element;
 }
 
-function drawSlow({by, methods, slowest}) {
+function drawSlow({by, methods, busiest, slowest}) {
   const shown = millis => millis === 0 ? '–' : time(millis);
   const longest = times => Math.max(...times.map(millis => millis.total));
   const longestMean = longest(methods.map(method => method.meanMillis));
   table('methods', ['Method, mean times', '#Calls', '#Own', '#Onward', '#Lock', '#Wait', ''], methods.map(({type, method, calls, meanMillis: mean}) => [
     brief('object', `${type}.${method}`), count(calls), ...[mean.own, mean.onward, mean.lock, mean.waiting].map(shown),
     bar(mean, longestMean)]), `No call with any ${by} time has ended lately.`);
+  table('busiest', ["Objects with a large share of a method's time, mean times", '#Calls', '#Share', '#Own', '#Onward', '#Lock', '#Wait'],
+    busiest.map(({type, key, method, calls, percent, meanMillis: mean}) => [
+      brief('object', `${type}[${key}].${method}`), count(calls), `${percent}%`, ...[mean.own, mean.onward, mean.lock, mean.waiting].map(shown)]),
+    `No object has a large share of a method's ${by} time.`);
   const longestCall = longest(slowest.map(call => call.millis));
   const ranked = by === 'total' ? 'own' : by;
   table('slowest', ['Slowest calls', `#${ranked[0].toUpperCase()}${ranked.slice(1)}`, '#Total', '', 'On', 'Thread', '#Ago'], slowest.map(call => [
@@ -202,7 +206,7 @@ function drawThreads({threads, matching}) {
     count(thread.holds.length), time(thread.ageMillis)]), 'No thread matches.');
 }
 
-function drawPath({thread, path, moving}) {
+function describePath({thread, path, moving, attempt}) {
   const awaits = thread.stateMillis == null ? null : make('p', '',
     `${thread.state === 'blocked' ? 'Queued' : 'Waiting'} ${time(thread.stateMillis)} for `, brief('object', thread.object),
     ...thread.holder ? [', held by ', threadLink(thread.holder)] : []);
@@ -210,14 +214,21 @@ function drawPath({thread, path, moving}) {
     make('div', '', make('b', '', member), object && brief('object', object),
       locked ? pill('locked', 'warn') : null, missing ? pill('no answer', 'bad') : null),
     ...lines.toReversed().map(line => make('div', '', brief('frame', line))));
-  $('title').textContent = `Thread ${thread.id}${thread.name ? ` · ${thread.name}` : ''}`;
-  $('path').replaceChildren(make('div', '',
+  return make('div', '',
     make('p', 'muted', pill(thread.state), ` began ${time(thread.ageMillis)} ago on ${thread.origin}`),
     thread.death && make('p', 'bad', `Declared dead: ${thread.death}`),
     awaits,
     thread.holds.length === 0 ? null : make('p', '', 'Holds', ...thread.holds.flatMap(hold => [' ', brief('object', hold.object)])),
     moving ? make('p', 'muted', 'It is moving, so this is only the start of its path.') : null,
-    make('ol', '', ...path.map(step))));
+    make('ol', '', ...path.map(step)),
+    attempt && make('p', '', 'It is a retry, and waits for its present attempt, ', threadLink(attempt.thread.id)),
+    attempt && describePath(attempt));
+}
+
+function drawPath(stack) {
+  const {id, name} = stack.thread;
+  $('title').textContent = `Thread ${id}${name ? ` · ${name}` : ''}`;
+  $('path').replaceChildren(describePath(stack));
 }
 
 async function refreshPath() {

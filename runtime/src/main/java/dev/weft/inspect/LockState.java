@@ -31,7 +31,7 @@ public record LockState(
     public static LockState read(In in) {
         return new LockState(
                 in.string(),
-                readHolder(in),
+                readOptional(in),
                 in.bool(),
                 in.count(),
                 in.varint(),
@@ -42,16 +42,16 @@ public record LockState(
 
     @Override
     public void write(Out out) {
-        writeHolder(out.string(object), holder);
+        writeOptional(out.string(object), holder);
         Encodings.list(out.bool(holderDead).varint(queued).varint(queuedMillis), queue);
         Encodings.list(out.varint(waiting), waiters);
     }
 
-    static @Nullable ThreadId readHolder(In in) {
+    static @Nullable ThreadId readOptional(In in) {
         return in.bool() ? ThreadId.read(in) : null;
     }
 
-    static void writeHolder(Out out, @Nullable ThreadId holder) {
+    static void writeOptional(Out out, @Nullable ThreadId holder) {
         out.bool(holder != null);
         if (holder != null) {
             holder.write(out);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One member's part of a thread, at one instant.
  *
  * @param birth set at the origin
+ * @param attempt set at the origin of a retry: the thread that runs its task now
  * @param death why it is dead, or empty
  * @param object the one that it awaits, or else runs in, or empty
  * @param awaited set while it queues or waits
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record Presence(
         ThreadId thread,
         Births.@Nullable Birth birth,
+        @Nullable ThreadId attempt,
         ThreadState state,
         String death,
         String object,
@@ -57,10 +59,11 @@ public record Presence(
         return new Presence(
                 ThreadId.read(in),
                 in.bool() ? Births.Birth.read(in) : null,
+                LockState.readOptional(in),
                 ThreadState.read(in),
                 in.string(),
                 in.string(),
-                in.bool() ? new Awaited(LockState.readHolder(in), in.varint()) : null,
+                in.bool() ? new Awaited(LockState.readOptional(in), in.varint()) : null,
                 Encodings.list(in, In::string),
                 Encodings.numbers(in),
                 Encodings.list(in, Visit::read));
@@ -73,10 +76,11 @@ public record Presence(
         if (birth != null) {
             birth.write(out);
         }
+        LockState.writeOptional(out, attempt);
         state.write(out);
         out.string(death).string(object).bool(awaited != null);
         if (awaited != null) {
-            LockState.writeHolder(out, awaited.holder());
+            LockState.writeOptional(out, awaited.holder());
             out.varint(awaited.millis());
         }
         Encodings.list(out, holds, (hold, to) -> to.string(hold));

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Query extends Writable {
     int MAGIC = 0x4B4F4F4C;
-    int VERSION = 1;
+    int VERSION = 2;
 
     static Query read(In in) {
         int tag = in.u8();

@@ -24,23 +24,49 @@ public record RecentCalls(List<Method> methods, List<Call> slowest) implements W
      *
      * @param longestNanos the most that one of them took, by the rank that was asked for
      * @param longestKey the key of that call's object
+     * @param busiest a few of the objects in which it spent the most time
      */
-    public record Method(MethodName name, long calls, CallTime sum, long longestNanos, String longestKey)
+    public record Method(
+            MethodName name, long calls, CallTime sum, long longestNanos, String longestKey, List<Key> busiest)
             implements Writable {
         static Method read(In in) {
-            return new Method(MethodName.read(in), in.varint(), CallTime.read(in), in.varint(), in.string());
+            return new Method(
+                    MethodName.read(in),
+                    in.varint(),
+                    CallTime.read(in),
+                    in.varint(),
+                    in.string(),
+                    Encodings.list(in, Key::read));
         }
 
+        /** The sum lists no objects, since those of thousands of members would pile up in it. */
         public Method plus(Method other) {
             Method slower = other.longestNanos > longestNanos ? other : this;
-            return new Method(name, calls + other.calls, sum.plus(other.sum), slower.longestNanos, slower.longestKey);
+            return new Method(
+                    name, calls + other.calls, sum.plus(other.sum), slower.longestNanos, slower.longestKey, List.of());
         }
 
         @Override
         public void write(Out out) {
             name.write(out);
             sum.write(out.varint(calls));
-            out.varint(longestNanos).string(longestKey);
+            Encodings.list(out.varint(longestNanos).string(longestKey), busiest);
+        }
+    }
+
+    /** The sum of one method's calls on one object. It may leave out the earliest. */
+    public record Key(String key, long calls, CallTime sum) implements Writable {
+        static Key read(In in) {
+            return new Key(in.string(), in.varint(), CallTime.read(in));
+        }
+
+        public Key plus(Key other) {
+            return new Key(key, calls + other.calls, sum.plus(other.sum));
+        }
+
+        @Override
+        public void write(Out out) {
+            sum.write(out.string(key).varint(calls));
         }
     }
 

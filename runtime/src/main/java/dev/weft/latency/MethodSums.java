@@ -11,6 +11,7 @@ final class MethodSums {
     private final MethodName name;
     private final long[] longest = new long[EndedCall.RANKS];
     private final Ref[] longestIn = new Ref[EndedCall.RANKS];
+    private final BusiestKeys keys = new BusiestKeys();
     private long calls;
     private long own;
     private long onward;
@@ -23,6 +24,7 @@ final class MethodSums {
     }
 
     void add(Ref object, EndedCall call) {
+        keys.add(object, call);
         calls++;
         own += call.own;
         onward += call.onward;
@@ -38,6 +40,7 @@ final class MethodSums {
 
     RecentCalls.Method read(CallTime.Rank by) {
         CallTime sum = new CallTime(own, onward, lock, waiting);
-        return new RecentCalls.Method(name, calls, sum, longest[by.ordinal()], longestIn[by.ordinal()].key());
+        return new RecentCalls.Method(
+                name, calls, sum, longest[by.ordinal()], longestIn[by.ordinal()].key(), keys.read());
     }
 }

@@ -43,9 +43,12 @@ final class TimerCalls {
     /** See {@link dev.weft.spi.Backend#ownerOf}. */
     TimerOwner ownerOf(Timers timers) {
         Frame frame = threads.frame();
-        if (frame == null
-                || !frame.hasBody()
-                || !timers.equals(Callbacks.of(frame.body().getClass()).timersOf(frame.body()))) {
+        if (frame == null || !frame.hasBody()) {
+            throw TimerOwner.notOwned();
+        }
+        Callbacks callbacks = Callbacks.of(frame.body().getClass());
+        callbacks.refuseTransientTimers();
+        if (!timers.equals(callbacks.timersOf(frame.body()))) {
             throw TimerOwner.notOwned();
         }
         if (!threads.holds(frame.ref()) && !Identity.require(frame.body()).isConstructing()) {

@@ -4,16 +4,23 @@ import dev.weft.claims.Claim;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.analysis.ContestedFields;
+import dev.weft.weave.analysis.SharedRules;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
 import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.weave.hierarchy.Hierarchy;
 import dev.weft.weave.rewrite.Weaver;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.reflect.AccessFlag;
 import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +80,29 @@ public final class AppLoader extends URLClassLoader {
                 .sorted()
                 .flatMap(name -> fields.of(name).stream())
                 .toList();
+    }
+
+    /**
+     * The refusal of each class with a hook that would never run. Loads no class. An abstract one may be a library's base for
+     * shared classes that this application does not use.
+     */
+    public List<String> strayHooks() {
+        Hierarchy hierarchy = new Hierarchy(classPath::read, RUNTIME, new Ancestors(), true);
+        sharedClasses.forEach(hierarchy::addAncestors);
+        List<String> refusals = new ArrayList<>();
+        for (String name : new TreeSet<>(classPath.names())) {
+            byte[] bytes = Objects.requireNonNull(classPath.read(name));
+            String text = new String(bytes, StandardCharsets.ISO_8859_1);
+            if (!Names.isWeft(name)
+                    && SharedRules.HOOKS.stream().anyMatch(hook -> text.contains(hook.descriptorString()))) {
+                ClassModel model = ClassFile.of().parse(bytes);
+                String cause = model.flags().has(AccessFlag.ABSTRACT) ? null : SharedRules.strayHook(hierarchy, model);
+                if (cause != null) {
+                    refusals.add(Names.dotted(name) + " is refused: " + cause);
+                }
+            }
+        }
+        return refusals;
     }
 
     /** Weaves, defines and verifies the classes that the first calls are likely to need. Runs none of their code. */

@@ -43,7 +43,29 @@ class CallTimesTest {
         assertThat(slowest(Rank.TOTAL)).extracting(RecentCalls.Call::key).containsExactly("S", "behind", "slow");
         assertThat(times.recent(1, Rank.OWN, MINUTE).getFirst().methods().getFirst())
                 .isEqualTo(new RecentCalls.Method(
-                        QUOTE, 2, new CallTime(1_502 * MILLI, 0, 3_000 * MILLI, 0), 1_500 * MILLI, "slow"));
+                        QUOTE,
+                        2,
+                        new CallTime(1_502 * MILLI, 0, 3_000 * MILLI, 0),
+                        1_500 * MILLI,
+                        "slow",
+                        List.of(
+                                new RecentCalls.Key("slow", 1, new CallTime(1_500 * MILLI, 0, 0, 0)),
+                                new RecentCalls.Key("behind", 1, new CallTime(2 * MILLI, 0, 3_000 * MILLI, 0)))));
+    }
+
+    @Test
+    void aHotKeyIsCountedAmongManyRareOnesThoughNoCallOfItIsSlow() {
+        for (int i = 0; i < 10_000; i++) {
+            times.add(QUOTE, carrier(i >= 1_000 && i % 4 == 0 ? "hot" : "C" + i), THREAD, 0, 5_000, 0, 0, 0);
+        }
+        assertThat(times.recent(1, Rank.OWN, MINUTE)
+                        .getFirst()
+                        .methods()
+                        .getFirst()
+                        .busiest())
+                .hasSize(BusiestKeys.PLACES)
+                .filteredOn(key -> key.calls() > 1)
+                .containsExactly(new RecentCalls.Key("hot", 2_250, new CallTime(2_250 * 5_000, 0, 0, 0)));
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.api.Application;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.weave.AppCode;
+import dev.weft.weave.AppLoader;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,6 +22,10 @@ final class AppCheck {
      * what the new code saves.
      */
     static long run(ClusterConfig config, AppCode next, List<AppCode> running) throws InterruptedException {
+        List<String> refusals = ((AppLoader) next.loader()).strayHooks();
+        if (!refusals.isEmpty()) {
+            throw new UserError("nothing was changed, because " + String.join("\n", refusals));
+        }
         try (Tool tool = Tool.join(config, "check-app", next.loader())) {
             Application after = application(next, tool);
             List<Application> before =

@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "slow", description = "Shows the methods that took the most time lately, and the slowest calls.")
+@Command(
+        name = "slow",
+        description = "Shows the methods and objects that took the most time lately, and the slowest calls.")
 public final class SlowCommand extends SurveyCommand<SlowCalls> {
     private static final List<Object> PARTS = List.of("OWN", "ONWARD", "LOCK", "WAIT", "TOTAL");
 
@@ -60,6 +62,11 @@ public final class SlowCommand extends SurveyCommand<SlowCalls> {
                     List.of(fine(method.longestMillis()), method.longestKey())));
         }
         Console.printTable(rows);
+        if (!report.busiest().isEmpty()) {
+            line("");
+            line("The objects with a large share of a method's " + by + " time. Times are means.");
+            printBusiest(report.busiest());
+        }
         if (!report.slowest().isEmpty()) {
             line("");
             line("The slowest calls, by " + by + " time.");
@@ -68,6 +75,18 @@ public final class SlowCommand extends SurveyCommand<SlowCalls> {
         line("");
         line(
                 "OWN is what is left after ONWARD (calls of other objects, and joins), LOCK (queueing) and WAIT (in wait).");
+    }
+
+    private static void printBusiest(List<SlowCalls.Busy> objects) {
+        List<List<Object>> rows = new ArrayList<>();
+        rows.add(row(List.of("OBJECT AND METHOD", "CALLS", "SHARE"), PARTS, List.of()));
+        for (SlowCalls.Busy busy : objects) {
+            rows.add(row(
+                    List.of(busy.type() + "[" + busy.key() + "]." + busy.method(), busy.calls(), busy.percent() + "%"),
+                    parts(busy.meanMillis()),
+                    List.of()));
+        }
+        Console.printTable(rows);
     }
 
     private static void printCalls(List<SlowCalls.Call> calls) {

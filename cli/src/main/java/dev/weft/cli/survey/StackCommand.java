@@ -51,5 +51,10 @@ public final class StackCommand extends SurveyCommand<StitchedStack> {
         if (report.moving()) {
             line("The thread moved while the nodes answered, so this is only the start of its path.");
         }
+        if (report.attempt() != null) {
+            line("It is a retry, and waits for its present attempt:");
+            line("");
+            print(report.attempt());
+        }
     }
 }

@@ -195,9 +195,12 @@ public final class ThreadQueries {
         for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
             others.add(call.target);
         }
+        ThreadSegment attempt =
+                segment.lifetime() == null ? null : segment.lifetime().standIn();
         return new Presence(
                 segment.id,
                 birth(segment),
+                attempt == null ? null : attempt.id,
                 state(segment),
                 death == null ? "" : death.reason,
                 current == null ? "" : current.ref.toString(),

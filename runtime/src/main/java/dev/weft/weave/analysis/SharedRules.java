@@ -1,5 +1,7 @@
 package dev.weft.weave.analysis;
 
+import dev.weft.OnLoad;
+import dev.weft.OnTimer;
 import dev.weft.PerProcess;
 import dev.weft.objects.barrier.Statics;
 import dev.weft.objects.shared.Use;
@@ -15,15 +17,33 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a shared class may not do, as far as its class file shows. {@link dev.weft.objects.barrier.Statics} checks the rest. */
 public final class SharedRules {
+    public static final List<Class<?>> HOOKS = List.of(OnLoad.class, OnTimer.class);
+
     private SharedRules() {}
 
-    /** The cause and the fix, or null if the class is fine. */
+    /** For any class: the cause and the fix if it has a hook that Weft would never call, and otherwise null. */
+    public static @Nullable String strayHook(Hierarchy hierarchy, ClassModel model) {
+        for (MethodModel method : model.methods()) {
+            for (Class<?> hook : HOOKS) {
+                if (ClassInfo.hasAnnotation(method, hook)
+                        && !hierarchy.isShareable(model.thisClass().asInternalName())) {
+                    return "its method " + method.methodName().stringValue() + " has @" + hook.getSimpleName()
+                            + ", which Weft calls only on shared objects, so it would never run. Move the annotation to a"
+                            + " method of the @Shared class that keeps this object, and call this method from there.";
+                }
+            }
+        }
+        return null;
+    }
+
+    /** For a shared class: the cause and the fix, or null if it is fine. */
     public static @Nullable String refusal(Hierarchy hierarchy, ClassModel model, Map<MethodModel, Listing> methods) {
         String name = model.thisClass().asInternalName();
         String late = hierarchy.addAncestors(name);

@@ -2,6 +2,7 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.weave.analysis.Polls;
+import dev.weft.weave.analysis.SharedRules;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Hierarchy;
@@ -57,6 +58,10 @@ public final class Weaver {
         try {
             if (hierarchy.isProxy(hierarchy.define(model))) {
                 return original;
+            }
+            String strayHook = SharedRules.strayHook(hierarchy, model);
+            if (strayHook != null) {
+                return refusing(model, strayHook);
             }
             IdentitySites.prepare(model);
             WovenClass owner = new WovenClass(hierarchy, model);

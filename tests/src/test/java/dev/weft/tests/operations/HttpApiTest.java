@@ -135,6 +135,12 @@ class HttpApiTest {
         assertRefused(400, "args[1] is not a int", body("split", "null, null"));
         assertRefused(400, "args[0] is not a", body("split", "{\"nmae\":\"x\"}, 1"));
         assertRefused(400, "as its key", body("split", "{\"via\":[{}]}, 1"));
+        assertRefused(400, "at args[0].nmae:", body("split", "{\"nmae\":\"x\"}, 1"));
+        assertRefused(400, "at args[0].tons:", body("split", "{\"tons\":\"many\"}, 1"));
+        assertRefused(400, "at args[0].due:", body("split", "{\"due\":\"soon\"}, 1"));
+        assertRefused(400, "at args[0].via[1]:", body("split", "{\"via\":[\"a\", 5]}, 1"));
+        assertRefused(400, "agrs", body("load", "").replace("args", "agrs"));
+        assertRefused(400, "is not a string", "{\"class\":\"c\",\"key\":7,\"method\":\"m\"}");
         assertRefused(400, "not JSON", "{");
         assertRefused(400, "wrong shape", "");
         assertRefused(413, "at most", " ".repeat((1 << 20) + 1));

@@ -77,6 +77,21 @@ class InspectionTest {
     }
 
     @Test
+    void aRetrysStackGoesOnInItsPresentAttempt() throws Exception {
+        try (Scene scene = Scene.play(cluster, "retry", "again")) {
+            Await.until(() -> threads("again", ThreadState.WAITING, ""), list -> list.matching() == 1);
+            assertThat(weft("stack", scene.thread()).awaitSuccess())
+                    .containsSubsequence(
+                            "Thread " + scene.thread(),
+                            "It is a retry",
+                            "again, attempt 2 of " + scene.thread() + "\" is waiting",
+                            "at " + YARD + ".awaitOpen(Yard.java:");
+            assertThat(json("stack", scene.thread()).at("/attempt/thread/state").asString())
+                    .isEqualTo("waiting");
+        }
+    }
+
+    @Test
     void aCallThatQueuesWithinANodeIsAStepOfItsOwn() throws Exception {
         try (Scene scene = Scene.play(cluster, "queue", "local")) {
             Await.until(() -> threads("local", ThreadState.BLOCKED, ""), list -> list.matching() == 1);
@@ -114,6 +129,15 @@ class InspectionTest {
                 .first()
                 .extracting(SlowCalls.Method::method, SlowCalls.Method::calls, SlowCalls.Method::longestKey)
                 .containsExactly("quote", 6L, key);
+        assertThat(byOwn.busiest())
+                .filteredOn(
+                        busy -> busy.type().startsWith(program) && busy.method().equals("quote"))
+                .first()
+                .satisfies(busy -> {
+                    assertThat(busy.key()).isEqualTo(key);
+                    assertThat(busy.calls()).isEqualTo(2);
+                    assertThat(busy.percent()).isBetween(50L, 100L);
+                });
         assertThat(byOwn.methods())
                 .filteredOn(method -> method.method().startsWith("ask"))
                 .hasSize(2)
@@ -130,6 +154,7 @@ class InspectionTest {
                         .isGreaterThanOrEqualTo(SlowPlans.WAIT_MILLIS));
         assertThat(weft("slow").awaitSuccess())
                 .contains("Carrier[slow?[2J].quote")
+                .containsPattern("2J].quote +2 +\\d+%")
                 .doesNotContain("\u001b");
         Command wrong = weft("slow", "--by", "size");
         assertThat(wrong.awaitExit()).isEqualTo(1);

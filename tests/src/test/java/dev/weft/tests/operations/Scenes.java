@@ -1,6 +1,8 @@
 package dev.weft.tests.operations;
 
 import dev.weft.LogicalThread;
+import dev.weft.Retry;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** A client that puts threads into the state that its first argument names, says so, and reports how they end. */
@@ -34,6 +37,16 @@ public final class Scenes {
         Yard c = yards.get(2);
         switch (args[0]) {
             case "chain" -> start(name, () -> a.relay(List.of(b, a), c));
+            case "retry" -> {
+                AtomicInteger runs = new AtomicInteger();
+                THREADS.add(Weft.start(name, Retry.DEFAULT, () -> {
+                    if (runs.incrementAndGet() == 1) {
+                        throw new ThreadFailedError("a node is gone");
+                    }
+                    a.relay(List.of(b), c);
+                    return null;
+                }));
+            }
             case "hang" ->
                 start(name, () -> {
                     synchronized (a) {

@@ -56,6 +56,7 @@ class WebPageTest {
             cluster.run(SlowPlans.class, MARKUP).awaitSuccess();
             awaitText("slowest", "Carrier[" + MARKUP + "].quote");
             awaitText("methods", "Carrier.quote");
+            awaitText("busiest", "Carrier[" + MARKUP + "].quote");
             assertThat(browser.findElements(By.tagName("img"))).isEmpty();
             browser.findElement(By.cssSelector("#by [value=wait]")).click();
             Await.until(

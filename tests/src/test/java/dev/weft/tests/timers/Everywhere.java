@@ -18,6 +18,8 @@ import dev.weft.tests.harness.Box;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -37,6 +39,7 @@ final class Everywhere {
         theHookRunsAfterTheConstructor();
         misuseIsRefused();
         onlyFailuresAreRetried();
+        aJoinedThreadsFailureIsRetried();
         aRetryIsCancelledInAnAttemptAndBetweenTwo();
         System.out.println("all is well");
     }
@@ -154,6 +157,32 @@ final class Everywhere {
     }
 
     @Shared
+    static class Forgetful {
+        private final transient Timers timers = new Timers();
+
+        synchronized void set() {
+            timers.set("unsaved", SOON);
+        }
+
+        @OnTimer
+        void ring(String name) {}
+    }
+
+    @Shared
+    static class Hasty {
+        private final transient Timers timers = new Timers();
+
+        Hasty() {
+            timers.set("unsaved", SOON);
+        }
+
+        void touch() {}
+
+        @OnTimer
+        void ring(String name) {}
+    }
+
+    @Shared
     static class TwoHooks {
         @OnLoad
         void one() {}
@@ -171,6 +200,10 @@ final class Everywhere {
         assertThatThrownBy(() -> Weft.get(Deaf.class, "").set()).hasMessageContaining("@OnTimer");
         assertThatThrownBy(() -> Weft.get(WrongTimer.class, "")).hasMessageContaining("timer's name");
         assertThatThrownBy(() -> Weft.get(Swappable.class, "")).hasMessageContaining("Make the field final");
+        assertThatThrownBy(() -> Weft.get(Forgetful.class, "").set())
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContainingAll("Forgetful.timers is transient", "Remove `transient`");
+        assertThatThrownBy(() -> Weft.get(Hasty.class, "").touch()).hasMessageContaining("Hasty.timers is transient");
         assertThatThrownBy(() -> Weft.get(TwoHooks.class, "")).hasMessageContaining("Keep it on one");
         assertThatThrownBy(() -> Retry.DEFAULT.withAttempts(0)).isInstanceOf(IllegalArgumentException.class);
         assertThatThrownBy(() -> Retry.DEFAULT.withDelays(NEVER, SOON)).isInstanceOf(IllegalArgumentException.class);
@@ -189,6 +222,36 @@ final class Everywhere {
         runs.set(0);
         assertThatThrownBy(Weft.start(QUICKLY, () -> 1 / runs.getAndIncrement())::join)
                 .hasCauseInstanceOf(ArithmeticException.class);
+        assertThat(runs).hasValue(1);
+    }
+
+    private static void aJoinedThreadsFailureIsRetried() throws Exception {
+        AtomicInteger runs = new AtomicInteger();
+        Callable<Integer> parent = () -> Weft.start(() -> failUntil(runs, 3)).join();
+        assertThat(Weft.start(QUICKLY, parent).join()).isEqualTo(3);
+
+        runs.set(0);
+        assertThat(Weft.start(QUICKLY, () -> Weft.start(parent).join()).join()).isEqualTo(3);
+
+        runs.set(0);
+        assertThat(Weft.start(
+                                QUICKLY,
+                                () -> CompletableFuture.supplyAsync(() -> failUntil(runs, 3))
+                                        .join())
+                        .join())
+                .isEqualTo(3);
+
+        runs.set(0);
+        assertThatThrownBy(Weft.start(QUICKLY.withAttempts(2), parent)::join)
+                .hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(runs).hasValue(2);
+
+        runs.set(0);
+        assertThatThrownBy(Weft.start(
+                        QUICKLY,
+                        () -> Weft.start(() -> 1 / runs.getAndIncrement()).join())::join)
+                .hasCauseInstanceOf(ExecutionException.class)
+                .hasRootCauseInstanceOf(ArithmeticException.class);
         assertThat(runs).hasValue(1);
     }
 

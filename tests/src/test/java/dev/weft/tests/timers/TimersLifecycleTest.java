@@ -87,6 +87,64 @@ class TimersLifecycleTest {
         }
     }
 
+    private static final String STRAY_HOOKS = """
+            static class Index {
+                @OnLoad
+                void rebuild() {}
+            }
+
+            static class Reminder {
+                @OnTimer
+                void ring(String name) {}
+            }
+
+            static class Base {
+                int loads;
+
+                @OnLoad
+                void count() {
+                    loads++;
+                }
+            }
+
+            @Shared
+            static class Heir extends Base {}
+
+            final Index index = new Index();
+
+            public static void main(String[] args) {
+                System.out.println("inherited " + Weft.get(Heir.class, "").loads);
+                for (int i = 0; i < 2; i++) {
+                    try {
+                        Weft.get(Ticket.class, "").touch();
+                    } catch (Error e) {
+                        e.printStackTrace(System.out);
+                    }
+                }
+            }
+
+            void touch() {}
+            """;
+
+    @Test
+    void aHookInAClassThatIsNotSharedIsRefused() throws Exception {
+        List<Path> app = app("stray", STRAY_HOOKS);
+        try (TestCluster cluster = TestCluster.start("timers-stray", ClusterSpec.of(1, app));
+                Command client = Command.start(cluster.local().client("client", "Ticket"))) {
+            assertThat(client.awaitSuccess())
+                    .containsSubsequence(
+                            "inherited 1",
+                            "RefusedError: Ticket$Index is refused: its method rebuild has @OnLoad",
+                            "Move the annotation",
+                            "its method rebuild has @OnLoad");
+            Command check = Command.weft("check-app", "--dir", cluster.dir(), "--app", app.get(0), "--app", app.get(1));
+            assertThat(check.awaitExit()).isEqualTo(1);
+            assertThat(check.output())
+                    .contains("Ticket$Index is refused", "Ticket$Reminder is refused: its method ring has @OnTimer")
+                    .doesNotContain("Ticket$Base");
+        }
+    }
+
     static final class AwaitAll {
         private AwaitAll() {}
 

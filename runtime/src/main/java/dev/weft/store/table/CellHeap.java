@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds one table's entries, each at an <em>address</em>: its size class above its index in that class.
  *
- * <p>A small entry is its key and its value, each after its length, {@linkplain Packing packed} in a cell of its class's {@link Slab}. A large one is
+ * <p>A small entry is its key and its value, each after its length, in a cell of its class's {@link Slab}. A large one is
  * on the heap, in a class of its own. The last entry of a class moves into any hole, so memory follows the live data.
  */
 final class CellHeap {
     /** What a key and a value may take together, and still be small. */
-    static final int MAX_SMALL = 4092 - Packing.HEADER;
+    static final int MAX_SMALL = 4092;
 
     private static final int INDEX_BITS = 26;
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
@@ -53,7 +53,6 @@ final class CellHeap {
     private final Mover mover;
     private final @Nullable Slab[] slabs = new Slab[LARGE];
     private final List<Large> large = new ArrayList<>();
-    private final Out packed = new Out(0);
     private final Out moving = new Out(0);
     private final In reader = new In(Bytes.NONE);
 
@@ -70,10 +69,9 @@ final class CellHeap {
         return large.get(address & INDEX_MASK);
     }
 
-    /** Appends a small entry to the buffer. */
+    /** Appends a small entry to the buffer, and then whatever else is in its cell. */
     void read(int address, Out into) {
-        slab(address).read(address & INDEX_MASK, packed);
-        Packing.unpack(packed, into);
+        slab(address).read(address & INDEX_MASK, into);
     }
 
     int touch(int address) {
@@ -86,10 +84,9 @@ final class CellHeap {
      */
     int write(int address, Out entry) {
         int room = address == 0 || isLarge(address) ? 0 : SIZES[address >>> INDEX_BITS];
-        Packing.pack(entry, packed);
-        int size = packed.size();
+        int size = entry.size();
         int chosen = size <= room && room <= size + size / 4 + 2 * GRAIN ? address : newCell(size);
-        slab(chosen).write(chosen & INDEX_MASK, packed);
+        slab(chosen).write(chosen & INDEX_MASK, entry);
         return chosen;
     }
 
@@ -118,10 +115,9 @@ final class CellHeap {
         Slab slab = slab(address);
         int last = slab.size() - 1;
         if (index < last) {
-            slab.read(last, packed);
-            slab.write(index, packed);
             moving.truncate(0);
-            Packing.unpack(packed, moving);
+            slab.read(last, moving);
+            slab.write(index, moving);
             mover.moved(Table.hash(reader.reset(moving.array(), 0, moving.size())), address - index + last, address);
         }
         slab.pop();

@@ -58,13 +58,12 @@ final class Slab {
         }
     }
 
-    /** Replaces what the buffer holds with the whole cell. */
+    /** Appends the whole cell to the buffer. */
     void read(int index, Out into) {
         int page = index / cellsPerPage;
-        into.truncate(0);
         into.reserve(cellBytes);
-        blocks[page].get(offset(page, index), into.array(), 0, cellBytes);
-        into.truncate(cellBytes);
+        blocks[page].get(offset(page, index), into.array(), into.size(), cellBytes);
+        into.truncate(into.size() + cellBytes);
     }
 
     void write(int index, Out from) {

@@ -2,6 +2,8 @@ package dev.weft.store.table;
 
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -24,6 +26,7 @@ public final class TableScan {
     private final ArrayDeque<Slice> parts = new ArrayDeque<>();
 
     private final Out buffer = new Out();
+    private final In cell = new In(Bytes.NONE);
 
     @SuppressWarnings("unused") // keeps the compiler from dropping the reads
     private int sink;
@@ -117,7 +120,12 @@ public final class TableScan {
             section.varint(large.value().length());
             return large.value();
         }
+        int start = section.size();
         table.cells.read(address, section);
+        cell.reset(section.array(), start, section.size() - start);
+        cell.skip(cell.count());
+        cell.skip(cell.count());
+        section.truncate(cell.position());
         return null;
     }
 

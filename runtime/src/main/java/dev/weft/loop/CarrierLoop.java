@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * The real loop. Its work goes in batches:
  *
  * <ol>
- *   <li>poll the sockets, sleeping there if there is nothing to do;
+ *   <li>poll the sockets, sleeping there if there is nothing to do, and after a long batch write the answers at once;
  *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
  *       while threads are ready and the batch is young;
  *   <li>write each connection once;
@@ -33,6 +33,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /** While threads queue for a lock, each wake-up of its holder is time for all of them. */
     private static final long ALERT_NANOS = 10_000_000;
+
+    /** Batches take this long only when cores are full, and then a second write costs little beside them. */
+    private static final long LONG_BATCH_NANOS = 4_000_000;
 
     private static final int POSTED_PER_ROUND = 4_096;
     private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -80,6 +83,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /** The batch began after {@link #close}, so it has all that was asked for before. */
     private boolean lastBatch;
+
+    /** Whether the batch before this one was long. */
+    private boolean wasLong;
 
     private CarrierLoop(Consumer<Throwable> onBug) {
         this.onBug = onBug;
@@ -301,26 +307,48 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** Returns how long the loop may sleep, or {@link #BATCH_GOES_ON}. */
     private long endRound() {
         try (var _ = lock()) {
-            for (Runnable task = batchEnd.poll(); task != null; task = batchEnd.poll()) {
-                guard(task);
-            }
+            runBatchEndTasks();
             long now = nanoTime();
             if (!scheduler.isBatchOver(now) && !failed.get() && (scheduler.hasReady() || !posted.isEmpty())) {
                 runDue(now);
                 return BATCH_GOES_ON;
             }
-            for (Output output = outputs.poll(); output != null && !failed.get(); output = outputs.poll()) {
-                output.collect();
-                collected.add(output);
-            }
+            collectOutputs();
+            wasLong = now - batchStartNanos > LONG_BATCH_NANOS;
             return prepareSleep(now);
         }
     }
 
-    private void endBatch() {
+    private void runBatchEndTasks() {
+        for (Runnable task = batchEnd.poll(); task != null; task = batchEnd.poll()) {
+            guard(task);
+        }
+    }
+
+    private void collectOutputs() {
+        for (Output output = outputs.poll(); output != null && !failed.get(); output = outputs.poll()) {
+            output.collect();
+            collected.add(output);
+        }
+    }
+
+    private void writeOutputs() {
         for (Output output = collected.poll(); output != null; output = collected.poll()) {
             output.write();
         }
+    }
+
+    /** An interrupt is passed on or acknowledged as it is read, and would otherwise wait for the batch at each of its hops. */
+    private void answerEarly() {
+        try (var _ = lock()) {
+            runBatchEndTasks();
+            collectOutputs();
+        }
+        writeOutputs();
+    }
+
+    private void endBatch() {
+        writeOutputs();
         runOutsiders();
         if (jdkWorkers != null) {
             jdkWorkers.fit(batchStartNanos, scheduler.leaderOs());
@@ -331,6 +359,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         poller.poll(pace(batchStartNanos, sleepNanos));
         maySleep = false;
         lastBatch = closing;
+        if (wasLong) {
+            answerEarly();
+        }
         long now = nanoTime();
         batchStartNanos = now;
         scheduler.beginBatch(now + BATCH_NANOS);

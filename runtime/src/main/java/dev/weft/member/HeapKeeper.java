@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps a process's heap near twice its live data, so that hundreds fit on a machine and an idle one collects nothing.
- * It asks for collections, so it runs only where the JVM's options say that they are concurrent.
+ * Only a process that would spend much of its time collecting gets more. It asks for collections, so it runs only where the JVM's options say that they are concurrent.
  */
 public final class HeapKeeper {
     private static final long SHORTEST_LOOK_NANOS = 50_000_000;
@@ -20,8 +20,8 @@ public final class HeapKeeper {
 
     private static final long LONGEST_REST_NANOS = 12_000_000_000L;
 
-    /** In a rest the heap may grow by this much, however little is live. */
-    private static final long REST_BYTES = 192 << 20;
+    /** In a rest the heap may grow by this much, however little is live. Where there is memory, it is cheaper than cores. */
+    private static final long REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 768 << 20);
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -53,9 +53,8 @@ public final class HeapKeeper {
 
     /** It looks again when half of the room that is left should be gone, so an idle process seldom wakes. */
     private static void awaitGrowth(long liveBytes, long restNanos) {
-        // Nodes under one load would fill up together, and take all of a machine's cores at once. The spread is narrow,
-        // since a heap stays as large as it has ever been.
-        double spread = ThreadLocalRandom.current().nextDouble(0.85, 1);
+        // Nodes under one load would fill up together, and take all of a machine's cores at once.
+        double spread = ThreadLocalRandom.current().nextDouble(0.6, 1);
         long start = System.nanoTime();
         long live = liveBytes;
         long before = used();

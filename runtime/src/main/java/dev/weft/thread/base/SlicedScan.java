@@ -14,10 +14,13 @@ public final class SlicedScan<T> {
     /** A pass's first slices end after this many items, or this long. */
     public static final int SIZE = 512;
 
-    private static final long SLICE_NANOS = 4 * Limits.MILLI;
+    private static final long SLICE_NANOS = 2 * Limits.MILLI;
 
     /** Slices grow by their first size in this time. */
     private static final long GROWTH_NANOS = 64 * Limits.MILLI;
+
+    /** Their time grows more slowly. It binds when code is cold and cores are full, which is when interrupts are at risk. */
+    private static final long TIME_GROWTH_NANOS = 256 * Limits.MILLI;
 
     private final Loop loop;
     private final Consumer<T> visit;
@@ -70,8 +73,9 @@ public final class SlicedScan<T> {
     private void slice() {
         long now = loop.nanoTime();
         long scale = 1 + (now - startNanos) / GROWTH_NANOS;
+        long limitNanos = (1 + (now - startNanos) / TIME_GROWTH_NANOS) * SLICE_NANOS;
         for (long done = 0; !left.isEmpty(); done++) {
-            if (done == scale * SIZE || loop.nanoTime() - now > scale * SLICE_NANOS) {
+            if (done == scale * SIZE || loop.nanoTime() - now > limitNanos) {
                 loop.schedule(Limits.MILLI, this::slice);
                 return;
             }

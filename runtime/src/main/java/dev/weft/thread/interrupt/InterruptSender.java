@@ -85,7 +85,7 @@ final class InterruptSender {
         Sent sent = new Sent(interrupt, loop.nanoTime());
         unacknowledged.put(interrupt.number(), sent);
         messenger.send(first, Lane.URGENT, interrupt);
-        sent.nextStage = loop.schedule(policy.waitNanos(), () -> search(sent));
+        sent.nextStage = loop.schedule(policy.waitNanos(trackers.nodes().size()), () -> search(sent));
         return sent.done;
     }
 
@@ -97,6 +97,9 @@ final class InterruptSender {
         ThreadId thread = sent.interrupt.thread();
         messenger.send(trackers.of(thread), Lane.URGENT, sent.interrupt.on(Leg.SEARCH));
         messenger.send(thread.origin(), Lane.URGENT, sent.interrupt.on(Leg.TO_ORIGIN));
+        if (SearchPolicy.roundsAreCheap(trackers.nodes().size())) {
+            joinRound(sent);
+        }
     }
 
     /** The sender may be the only one that can reach the head. */

@@ -5,13 +5,16 @@ import dev.weft.thread.base.Limits;
 /**
  * When one member may send more copies of an interrupt that has no answer. A fault makes a few interrupts slow, and
  * more copies save them. Load makes all of them slow, and more copies would add to it. So the wait follows the usual
- * round trip, and the packets of a broadcast come out of a token bucket.
+ * round trip, and the packets of a broadcast come out of a token bucket. Among a few nodes, all the rounds that
+ * there is time for cost little, so they need no tokens and do not wait for a search.
  */
 final class SearchPolicy {
     private static final long SHORTEST_WAIT_NANOS = 30 * Limits.MILLI;
 
     /** It leaves a search and a broadcast their shares of the 200 ms. */
     private static final long LONGEST_WAIT_NANOS = 60 * Limits.MILLI;
+
+    private static final int FEW_NODES = 16;
 
     private static final long NANOS_PER_PACKET = 2 * Limits.MILLI;
 
@@ -52,8 +55,12 @@ final class SearchPolicy {
         usualNanos += (nanos - usualNanos) / 16;
     }
 
-    long waitNanos() {
-        return Math.clamp(4 * usualNanos, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS);
+    static boolean roundsAreCheap(int nodes) {
+        return nodes <= FEW_NODES;
+    }
+
+    long waitNanos(int nodes) {
+        return roundsAreCheap(nodes) ? SHORTEST_WAIT_NANOS : Math.clamp(4 * usualNanos, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS);
     }
 
     /**
@@ -61,6 +68,9 @@ final class SearchPolicy {
      * a full bucket is.
      */
     boolean allowsRound(int nodes, int interrupts, Clue clue, long nowNanos) {
+        if (roundsAreCheap(nodes)) {
+            return true;
+        }
         long owedNanos = Math.max(0, fullAtNanos - nowNanos);
         long costNanos = nodes * (1L + interrupts / COPIES_PER_PACKET) * NANOS_PER_PACKET;
         boolean fits = owedNanos + costNanos <= clue.packets * NANOS_PER_PACKET;

@@ -19,7 +19,14 @@ class SearchPolicyTest {
 
     private long waitAfterAnswersIn(long nanos) {
         IntStream.range(0, 100).forEach(_ -> policy.answeredIn(nanos));
-        return policy.waitNanos();
+        return policy.waitNanos(400);
+    }
+
+    @Test
+    void amongAFewNodesNeitherLoadNorEarlierRoundsPutARoundOff() {
+        waitAfterAnswersIn(90 * MILLI);
+        assertThat(policy.waitNanos(8)).isEqualTo(30 * MILLI);
+        assertThat(IntStream.range(0, 10_000)).allMatch(_ -> policy.allowsRound(8, 256, Clue.PLACE_SILENT, 0));
     }
 
     @Test

@@ -60,7 +60,9 @@ final class SearchPolicy {
     }
 
     long waitNanos(int nodes) {
-        return roundsAreCheap(nodes) ? SHORTEST_WAIT_NANOS : Math.clamp(4 * usualNanos, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS);
+        return roundsAreCheap(nodes)
+                ? SHORTEST_WAIT_NANOS
+                : Math.clamp(4 * usualNanos, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS);
     }
 
     /**

@@ -57,6 +57,18 @@ extra wake-up. The silence that evicts grew by the same 250 ms, so a member stil
 
 So a controller's work still grows with the cluster: two renewals a second for each member, and one message to each for an epoch.
 
+## A cold member
+
+On 100 slow machines one healthy node was evicted just after it had joined. Its logs did not say why, so we read the rules for ways to lose a member that
+runs. The fake clock confirmed two, but we do not know that either was the cause.
+
+- **A slow loop was never heard.** A renewal counted only if it acknowledged a grant of the last second. A loop that takes 1.1 s for a turn never sends
+  such a one, so it was evicted again and again. A renewal now counts from a second after its grant. A member that cannot hear goes as soon as before.
+- **A joiner's 3 s began before its handshakes.** It dialled one controller each tick, gave a handshake up after 1.25 s, and needed two renewals to be heard.
+  It now dials all at once, leaves a handshake its 5 s once the host has accepted, and its first renewal counts.
+
+A longer limit for joiners was not built: a joiner is in the view, so every barrier would wait for one that is really lost.
+
 ## A lease that has been given up
 
 A member evicted for a broken link hears of it at once and stops, but the barrier still waited 2.75 s from its last grant.

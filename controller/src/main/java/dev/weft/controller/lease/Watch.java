@@ -52,12 +52,14 @@ final class Watch {
         forgottenGrantsAt = lastGrantAt;
         members.clear();
         if (state != null) {
-            state.members().forEach(member -> add(member.incarnation()));
+            state.members().forEach(member -> members.put(member.incarnation(), new Heard()));
         }
     }
 
     void add(long incarnation) {
-        members.put(incarnation, new Heard());
+        Heard joiner = new Heard();
+        joiner.isJoiner = true;
+        members.put(incarnation, joiner);
     }
 
     void remove(long incarnation) {
@@ -69,21 +71,28 @@ final class Watch {
     }
 
     /**
-     * Notes a grant. Returns whether the renewal counts as hearing the member: one that cannot hear the grants has no
-     * lease, and must be evicted however often it asks.
+     * Notes a grant. Returns whether the renewal counts in full as hearing the member: one that cannot hear the grants
+     * has no lease, and must be evicted however often it asks. So a renewal counts from at most a second after the grant
+     * that it acknowledges. A joiner's first has none to acknowledge.
      */
     boolean grant(Registration to, long acknowledgedTick) {
         lastGrantAt = loop.nanoTime();
         granted.put(to.ticket(), new Granted(to.incarnation(), lastGrantAt + Timing.LEASE_WAIT));
         Heard member = members.get(to.incarnation());
-        if (member == null || acknowledgedTick == 0 || tick - acknowledgedTick > RECENT_GRANT_TICKS) {
+        if (member == null) {
             return false;
         }
-        if (member.silence >= QUIET_TICKS) {
+        boolean isFirst = member.isJoiner;
+        member.isJoiner = false;
+        if (acknowledgedTick == 0 && !isFirst) {
+            return false;
+        }
+        long unproven = isFirst ? 0 : Math.max(0, tick - acknowledgedTick - RECENT_GRANT_TICKS);
+        if (member.silence >= QUIET_TICKS && unproven < QUIET_TICKS) {
             member.returnedAt = tick;
         }
-        member.silence = 0;
-        return true;
+        member.silence = Math.min(member.silence, unproven);
+        return acknowledgedTick != 0 && unproven == 0;
     }
 
     /**
@@ -184,5 +193,8 @@ final class Watch {
     private static final class Heard {
         long silence;
         long returnedAt;
+
+        /** It has had no grant from this controller yet. */
+        boolean isJoiner;
     }
 }

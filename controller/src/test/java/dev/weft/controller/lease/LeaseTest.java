@@ -98,6 +98,29 @@ class LeaseTest {
     }
 
     @Test
+    void aJoinerThatIsSlowToShakeHandsIsNotEvicted() {
+        for (long millis = 500; millis <= 3_500; millis += 500) {
+            Member cold = cluster.node("cold" + millis, "cold" + millis);
+            cold.host.handshakeMillis = millis;
+            cold.host.readingMillis = 400;
+            world.await(20_000, cold.client::leased);
+            world.run(5_000);
+        }
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void aMemberWhoseLoopTakesOverASecondForEachTurnIsNotEvicted() {
+        for (int turn = 0; turn < 30; turn++) {
+            a.host.pause();
+            world.run(1_100);
+            a.host.resume();
+        }
+        assertThat(cluster.status().evictions()).isEmpty();
+        assertThat(a.expulsions).isEmpty();
+    }
+
+    @Test
     void whenEverybodyFallsSilentTheControllersAreSlowToBlame() {
         cluster.members.forEach(member -> cluster.isolate(member.host));
         world.run(3_000);

@@ -104,6 +104,11 @@ final class World {
         boolean dead;
         long framesSent;
 
+        /** A cold process on a busy machine is slow to shake hands, and to get round to what it receives. */
+        long handshakeMillis;
+
+        long readingMillis;
+
         private final long clockOrigin = random.nextLong();
         private final double clockRate = 0.96 + 0.08 * random.nextDouble();
         private final Set<End> ends = new LinkedHashSet<>();
@@ -208,6 +213,10 @@ final class World {
             End far = new End(target, new Deaf());
             near.other = far;
             far.other = near;
+            if (handshakeMillis > 0 && passes(address, to) && !target.dead) {
+                near.opensAt = now + handshakeMillis * MILLI;
+                execute(receiver::reached);
+            }
             near.transmit(() -> {
                 far.receiver = target.acceptor.apply(far);
                 far.transmit(receiver::opened);
@@ -225,6 +234,7 @@ final class World {
         final ArrayDeque<Runnable> inFlight = new ArrayDeque<>();
         Network.Receiver receiver;
         End other;
+        long opensAt;
         boolean closed;
 
         End(Host host, Network.Receiver receiver) {
@@ -257,7 +267,8 @@ final class World {
         void transmit(Runnable arrival) {
             inFlight.add(arrival);
             if (inFlight.size() == 1) {
-                after(100_000 + random.nextInt(400_000), this::deliver);
+                long delay = Math.max(0, opensAt - now) + other.host.readingMillis * MILLI;
+                after(delay + 100_000 + random.nextInt(400_000), this::deliver);
             }
         }
 

@@ -30,6 +30,9 @@ final class ControllerConnection implements Network.Receiver {
     private int patienceTicks = LEAST_PATIENCE_TICKS;
     private boolean opened;
 
+    /** The controller's host has accepted the connection, so a new one would only start the handshake again. */
+    private boolean shakingHands;
+
     /** The last grant on this connection. */
     @Nullable
     Grant grant;
@@ -50,8 +53,8 @@ final class ControllerConnection implements Network.Receiver {
     /** Called before each round of requests. */
     void tick() {
         hurried = false;
-        if (connection != null && unansweredTicks >= patienceTicks) {
-            // A handshake that is merely slow must get its time in the end.
+        if (connection != null && !shakingHands && unansweredTicks >= patienceTicks) {
+            // A dial that is merely slow must get its time in the end.
             patienceTicks = opened ? LEAST_PATIENCE_TICKS : Math.min(patienceTicks + 2, MOST_PATIENCE_TICKS);
             trouble = "no answer";
             close();
@@ -61,13 +64,17 @@ final class ControllerConnection implements Network.Receiver {
         }
     }
 
-    /** Sends a message that is always answered, on a new connection if need be. */
-    void request(ToController message) {
+    void connect() {
         if (connection == null) {
             connection = network.connect(address, this);
         }
+    }
+
+    /** Sends a message that is always answered, on a new connection if need be. */
+    void request(ToController message) {
+        connect();
         unansweredTicks = Math.max(1, unansweredTicks);
-        connection.send(message);
+        send(message);
     }
 
     /** Sends the message if there is a connection. */
@@ -102,12 +109,21 @@ final class ControllerConnection implements Network.Receiver {
         connection = null;
         grant = null;
         opened = false;
+        shakingHands = false;
         unansweredTicks = 0;
+    }
+
+    /** The network itself limits the handshake. */
+    @Override
+    public void reached() {
+        shakingHands = true;
     }
 
     @Override
     public void opened() {
         opened = true;
+        shakingHands = false;
+        unansweredTicks = Math.min(unansweredTicks, 1);
     }
 
     @Override

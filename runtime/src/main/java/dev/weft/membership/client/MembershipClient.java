@@ -231,9 +231,13 @@ public final class MembershipClient implements Membership {
         }
     }
 
-    /** Asks the controllers in turn: any of them passes a join on to the leader. */
+    /**
+     * Asks the controllers in turn: any of them passes a join on to the leader. It connects to all at once, since its
+     * silence counts from its admission, and a cold process is slow to shake hands.
+     */
     private void join() {
         long floor = Math.max(view.epoch(), memory.highestEpoch());
+        controllers.forEach(ControllerConnection::connect);
         controllers
                 .get(ticks++ % controllers.size())
                 .request(new ToController.Join(ticket, profile, floor, memory.joinBytes(), accusers.reached()));

@@ -95,6 +95,11 @@ public final class Sockets implements Network {
                 peer = accepted;
                 Function<Connection, Receiver> accept = target.network.acceptor;
                 out.send(() -> accepted.arrive(() -> accepted.accepted(accept)));
+                process.schedule(wires.delay(), () -> {
+                    if (!open && !closed) {
+                        Objects.requireNonNull(receiver).reached();
+                    }
+                });
                 process.schedule(HANDSHAKE_LIMIT_NANOS, () -> {
                     if (!open) {
                         broken("the handshake timed out");

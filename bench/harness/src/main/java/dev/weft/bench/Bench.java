@@ -1,12 +1,12 @@
 package dev.weft.bench;
 
-import dev.weft.bench.load.Counters;
 import dev.weft.bench.load.Region;
 import dev.weft.bench.load.Request;
 import dev.weft.bench.load.Step;
 import dev.weft.bench.load.StepResult;
 import dev.weft.bench.load.Tally;
-import dev.weft.bench.load.Violations;
+import dev.weft.bench.measure.Counters;
+import dev.weft.bench.measure.Violations;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
 import java.io.IOException;
@@ -64,7 +64,7 @@ public record Bench(Testbed testbed, LoadOptions options, int regionNumber, Part
             }
             tally.check(before, drivers.census(file), counters);
         } catch (UserError e) {
-            counters.add(Violations.Kind.WRONG_COUNTER, "the counters could not be read: " + e.getMessage());
+            counters.add(Violations.Kind.UNREAD_COUNTERS, "the counters could not be read: " + e.getMessage());
             return counters;
         }
         post(drivers, region, "wrong", file, counters.count());

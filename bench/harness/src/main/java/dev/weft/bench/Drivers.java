@@ -1,7 +1,6 @@
 package dev.weft.bench;
 
 import dev.weft.bench.load.Channel;
-import dev.weft.bench.load.Counters;
 import dev.weft.bench.load.Profile;
 import dev.weft.bench.load.Region;
 import dev.weft.bench.load.Request;
@@ -9,6 +8,7 @@ import dev.weft.bench.load.Setup;
 import dev.weft.bench.load.Step;
 import dev.weft.bench.load.StepResult;
 import dev.weft.bench.load.Tally;
+import dev.weft.bench.measure.Counters;
 import dev.weft.local.Lifetime;
 import dev.weft.local.UserError;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.weft.bench;
 
-import dev.weft.bench.load.Latencies;
 import dev.weft.bench.load.Profile;
 import dev.weft.bench.load.StepResult;
-import dev.weft.bench.load.Violations;
+import dev.weft.bench.measure.Latencies;
+import dev.weft.bench.measure.Violations;
 import dev.weft.local.UserError;
 import java.io.PrintStream;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.bench.load.Profile;
 import dev.weft.bench.load.Results;
-import dev.weft.bench.load.Violations;
+import dev.weft.bench.measure.Violations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -1,5 +1,6 @@
 package dev.weft.bench.load;
 
+import dev.weft.bench.measure.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -1,6 +1,8 @@
 package dev.weft.bench.load;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.bench.measure.Latencies;
+import dev.weft.bench.measure.Violations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.weft.bench.load;
 
+import dev.weft.bench.measure.Latencies;
+import dev.weft.bench.measure.Violations;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 

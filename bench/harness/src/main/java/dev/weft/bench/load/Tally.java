@@ -1,5 +1,7 @@
 package dev.weft.bench.load;
 
+import dev.weft.bench.measure.Counters;
+import dev.weft.bench.measure.Violations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.bench.measure.Violations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

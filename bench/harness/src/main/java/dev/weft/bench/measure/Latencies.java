@@ -1,4 +1,4 @@
-package dev.weft.bench.load;
+package dev.weft.bench.measure;
 
 import com.google.gson.JsonParseException;
 import com.google.gson.TypeAdapter;
@@ -17,11 +17,11 @@ import org.HdrHistogram.Histogram;
 public final class Latencies {
     private final Histogram micros = new Histogram(3);
 
-    void add(long nanos) {
+    public void add(long nanos) {
         micros.recordValue(Math.max(0, nanos / 1000));
     }
 
-    void addAll(Latencies other) {
+    public void addAll(Latencies other) {
         micros.add(other.micros);
     }
 

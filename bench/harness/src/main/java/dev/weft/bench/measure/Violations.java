@@ -1,4 +1,4 @@
-package dev.weft.bench.load;
+package dev.weft.bench.measure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +14,7 @@ public final class Violations {
     /** A flood of one kind must not hide another. */
     public enum Kind {
         WRONG_COUNTER,
+        UNREAD_COUNTERS,
         WRONG_ANSWER,
         STRAY_INTERRUPT,
         NEVER_ENDED,

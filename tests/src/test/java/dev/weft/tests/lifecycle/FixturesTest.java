@@ -9,12 +9,11 @@ import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every release must open what earlier ones wrote: stopped clusters that ran {@link Heirloom.Write}, and a backup. */
+/** Every release must open what earlier ones wrote: stopped clusters and backups, with {@link Heirloom}s and timers. */
 class FixturesTest {
     private static final Path FIXTURES = TestCluster.APP.resolve("fixtures");
 
@@ -22,13 +21,14 @@ class FixturesTest {
     Path dir;
 
     @ParameterizedTest
-    @ValueSource(strings = {"cluster-0.1.0", "cluster-0.1.0-snapshot", "cluster-shard-map-2"})
-    void opensTheFolderOfACluster(String name) throws Exception {
+    @CsvSource({"cluster-0.1.0,false", "cluster-0.1.0-snapshot,false", "cluster-shard-map-2,false", "cluster-0.2.0,true"
+    })
+    void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
         String archive = FIXTURES.resolve(name + ".tar.gz").toString();
         Command.start(new ProcessBuilder("tar", "--no-same-owner", "-xzf", archive, "-C", dir.toString()))
                 .awaitSuccess();
         try (LocalCluster _ = up(3)) {
-            checkEveryValue();
+            checkEveryValue(hasTimers);
         }
         // Controllers that skipped their disks would rebuild the map from the nodes, and pass.
         for (int number = 1; number <= 3; number++) {
@@ -38,12 +38,12 @@ class FixturesTest {
         }
     }
 
-    @Test
-    void restoresABackup() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"backup-0.1.0,false", "backup-0.2.0,true"})
+    void restoresABackup(String name, boolean hasTimers) throws Exception {
         try (LocalCluster _ = up(1)) {
-            Command.weft("restore", FIXTURES.resolve("backup-0.1.0"), "--dir", dir)
-                    .awaitSuccess();
-            checkEveryValue();
+            Command.weft("restore", FIXTURES.resolve(name), "--dir", dir).awaitSuccess();
+            checkEveryValue(hasTimers);
         }
     }
 
@@ -51,8 +51,15 @@ class FixturesTest {
         return LocalCluster.up(dir, ClusterSpec.of(nodes, List.of(TestCluster.APP)), Lifetime.OWNED, _ -> {});
     }
 
-    private void checkEveryValue() throws InterruptedException {
-        Command.weft("run", "--dir", dir, "--app", TestCluster.APP, Heirloom.Check.class.getName())
+    private void checkEveryValue(boolean hasTimers) throws InterruptedException {
+        if (hasTimers) {
+            run(Hourglass.Check.class);
+        }
+        run(Heirloom.Check.class);
+    }
+
+    private void run(Class<?> main) throws InterruptedException {
+        Command.weft("run", "--dir", dir, "--app", TestCluster.APP, main.getName())
                 .awaitSuccess();
     }
 }

@@ -483,8 +483,13 @@ public final class Parts {
         }
     }
 
+    /** Whether it has a claim, or shows something that has. */
     public static boolean isClaimed(Object value) {
-        return any && CLAIMS.get(value) != null;
+        return any
+                && (CLAIMS.get(value) != null
+                        || PartType.of(value).backings.stream()
+                                .map(getter -> getter.apply(value))
+                                .anyMatch(backing -> backing != null && backing != value && isClaimed(backing)));
     }
 
     /** False if the object is no longer a part. */

@@ -88,6 +88,15 @@ public final class TaskHooks {
         }
     }
 
+    /** Before a wait for this task or pool, or for one that is not known. Gives what to pass to {@link #helped}. */
+    public static @Nullable Object helping(@Nullable Object awaited) {
+        return TaskGroup.anyOpen() ? Workers.helping(awaited) : null;
+    }
+
+    public static void helped(@Nullable Object run) {
+        Workers.helped(run);
+    }
+
     /** Whether a body has given this task to another thread, so that its method must go through {@link #perform}. */
     public static boolean isGiven(Object task) {
         return Tasks.awaits(task);

@@ -1,5 +1,6 @@
 package dev.weft.objects.task;
 
+import dev.weft.objects.shared.Homes;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.values.reflect.Fields;
 import java.lang.reflect.Modifier;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,14 @@ final class OwnCode {
     /** Whether it has each closure that this one holds. */
     boolean hasAllIn(Object holder) {
         return heldBy(holder, true).stream().allMatch(closure -> closure == holder || has(closure));
+    }
+
+    /** Whether it holds one of the application's closures that takes no argument, and so can be given no stranger's job. */
+    static boolean wrapsApplications(Object task) {
+        return heldBy(task, true).stream()
+                .filter(held -> held instanceof Runnable || held instanceof Callable || held instanceof Supplier)
+                .anyMatch(held ->
+                        Homes.isApplications(held.getClass().getNestHost().getName()));
     }
 
     /** The task, the closures in its fields and in their plain collections, and so on. */

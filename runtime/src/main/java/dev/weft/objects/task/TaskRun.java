@@ -67,6 +67,10 @@ final class TaskRun {
         return (scope.mayServe || this == lowest) && member.isInOpenHold();
     }
 
+    boolean isInOpenHold() {
+        return member.isInOpenHold();
+    }
+
     boolean isInAnyGroup() {
         return !member.groups().isEmpty();
     }

@@ -13,14 +13,17 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
@@ -83,13 +86,15 @@ public final class Tasks {
         }
         // One that works for nobody says so too, since the JDK may run it in the middle of a holder's task.
         TaskScope scope = TaskScope.ofTask(threads, holdsParts);
-        if (scope.mayServe && Workers.forwards(task)) {
+        if (scope.mayServe && (Workers.forwards(task) || Workers.isLibrarys(task))) {
             scope = scope.outsideHolds();
         }
         boolean mayWrap =
                 type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
         if (isLambda || task instanceof SharedObject) {
-            return mayWrap ? TaskWrapper.of(type, task, scope) : task;
+            return mayWrap || (runner instanceof ExecutorService && hasOnly(task, type))
+                    ? TaskWrapper.of(type, task, scope)
+                    : task;
         }
         if (mayWrap && !queues && !(task instanceof ForkJoinTask)) {
             return TaskWrapper.of(type, task, scope);
@@ -100,6 +105,13 @@ public final class Tasks {
         }
         GIVEN_CLASSES.add(task.getClass());
         return task;
+    }
+
+    /** An executor that is not the JDK's may cast a lambda to another of its interfaces. */
+    private static boolean hasOnly(Object lambda, Class<?> type) {
+        return lambda.getClass().isHidden()
+                && Arrays.stream(lambda.getClass().getInterfaces())
+                        .allMatch(face -> face == type || face == Serializable.class);
     }
 
     /** As {@link #give}, for a task that gets a new thread. No holder's task can run it, so it need not disown one. */

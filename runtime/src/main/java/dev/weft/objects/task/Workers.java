@@ -3,14 +3,19 @@ package dev.weft.objects.task;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Homes;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,27 @@ public final class Workers {
         return run.mayServe()
                 && !((!OwnCode.isClosure(task) || run.ownCode().has(task))
                         && run.ownCode().hasAllIn(task));
+    }
+
+    /** Whether it is a library's worker, and not just a wrapper around a task of the application's. */
+    static boolean isLibrarys(Object task) {
+        return Homes.isLibrarys(task.getClass()) && !OwnCode.wrapsApplications(task);
+    }
+
+    /**
+     * A thread that waits for a fork/join task may run any other meanwhile, so it waits outside its holds. Their own tasks say
+     * so when they run.
+     */
+    public static @Nullable Object helping(@Nullable Object awaited) {
+        if (awaited != null && !(awaited instanceof ForkJoinTask || awaited instanceof ForkJoinPool)) {
+            return null;
+        }
+        TaskRun run = TaskRun.current();
+        return run.isInOpenHold() ? run.begin(run.scope.outsideHolds(), run) : null;
+    }
+
+    public static void helped(@Nullable Object run) {
+        TaskWrapper.weft$end(run);
     }
 
     public static void made(Object closure) {
@@ -90,7 +116,7 @@ public final class Workers {
     /** A job in a part is no loss, since an undoing puts it back. */
     public static void took(Object job, Object source, boolean isShared) {
         TaskRun run = TaskRun.current();
-        if (!run.mayServe() || !(isShared || JdkTypes.isConcurrent(source.getClass()))) {
+        if (!run.mayServe() || !(isShared || isConcurrent(source))) {
             return;
         }
         Long holder = OWN_QUEUES.get(source);
@@ -99,6 +125,13 @@ public final class Workers {
         } else if (!isPart(source)) {
             run.leaveHolds();
         }
+    }
+
+    private static boolean isConcurrent(Object source) {
+        return JdkTypes.isConcurrent(source.getClass())
+                || (source instanceof Queue
+                        && Fields.of(source.getClass()).stream()
+                                .anyMatch(field -> Modifier.isVolatile(field.getModifiers())));
     }
 
     /** A body's parts have no claims until its code has reached something outside it. */

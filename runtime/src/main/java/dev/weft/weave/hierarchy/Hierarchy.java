@@ -2,6 +2,7 @@ package dev.weft.weave.hierarchy;
 
 import dev.weft.RenamedFrom;
 import dev.weft.Shared;
+import dev.weft.objects.shared.Homes;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.code.Names;
@@ -73,6 +74,9 @@ public final class Hierarchy implements ClassHierarchyResolver {
             if (text.contains(RENAMED)) {
                 formerNames.put(Names.dotted(name), formerNames(ClassFile.of().parse(bytes)));
             }
+            if (text.contains("dev/weft/")) {
+                Homes.addApplications(name);
+            }
             if (text.contains(ANNOTATION) && isShared(name)) {
                 addAncestors(name);
                 homes.add(home(name));
@@ -137,6 +141,9 @@ public final class Hierarchy implements ClassHierarchyResolver {
     public ClassInfo define(ClassModel model) {
         ClassInfo info = ClassInfo.of(model, true);
         infos.put(info.name(), info);
+        if (info.annotated()) {
+            Homes.addApplications(info.name()); // its loader may not have been scanned
+        }
         return info;
     }
 

@@ -38,14 +38,19 @@ final class CallSites {
                 || IdentitySites.STAND_INS.containsKey(owner);
     }
 
+    /** Writes what goes ahead of the call's bracket, if {@link UpdateSites} gives it one. */
+    static void before(WovenMethod site, int index, InvokeInstruction call) {
+        if (site.owner.purity.exposes(call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol())
+                && !interruptsItself(site, index, call)) {
+            site.expose();
+        }
+        TaskSites.weave(site, index, call);
+    }
+
     static void weave(WovenMethod site, int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         MethodTypeDesc type = call.typeSymbol();
-        if (site.owner.purity.exposes(owner, name, type) && !interruptsItself(site, index, call)) {
-            site.expose();
-        }
-        TaskSites.weave(site, index, call);
         if (awaitsCondition(owner, name)) {
             site.hook("checkpoint");
         }

@@ -120,6 +120,9 @@ final class MethodWeaver {
             signals.before(i);
             changes.before(i);
             workers.before(i);
+            if (listing.at(i) instanceof InvokeInstruction call) {
+                CallSites.before(site, i, call);
+            }
             updates.before(i);
             guards.before(i);
             if (!monitors.weave(i)) {

@@ -10,14 +10,22 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Brackets the JDK's updates that call the application back midway, so that no snapshot finds one half done. */
+/**
+ * Brackets the JDK's methods that run the application's code midway: its updates, so that no snapshot finds one half done, and
+ * the waits in which a pool's thread helps with other threads' tasks.
+ */
 final class UpdateSites {
     private static final Set<String> BULK =
             Names.words("sort parallelSort replaceAll removeIf removeAll retainAll addAll putAll");
     private static final Set<String> OF_HEAPS = Names.words("add offer remove poll");
     private static final Set<String> OF_MAPS = Names.words("compute computeIfAbsent computeIfPresent merge");
 
-    private record Bracket(String hook, int frame, Label start, Label end, Label handler) {}
+    private static final String HELPING = "helping";
+    private static final Set<String> MAY_HELP = Names.words("""
+            get join quietlyJoin quietlyJoinUninterruptibly invoke quietlyInvoke invokeAll invokeAllUninterruptibly
+            invokeAny helpQuiesce awaitQuiescence awaitTermination close""");
+
+    private record Bracket(String hook, int begun, Label start, Label end, Label handler) {}
 
     private final WovenMethod site;
     private final Map<Integer, Bracket> brackets = new HashMap<>();
@@ -27,7 +35,7 @@ final class UpdateSites {
         this.site = site;
         for (int i = 0; i < site.listing.size(); i++) {
             String hook = site.listing.at(i) instanceof InvokeInstruction call ? hookFor(call) : null;
-            if (hook != null && !site.locals.isPrivate(i, 0)) {
+            if (hook != null && (hook.equals(HELPING) || !site.locals.isPrivate(i, 0))) {
                 Bracket bracket = new Bracket(
                         hook,
                         site.newLocal(TypeKind.REFERENCE),
@@ -40,9 +48,15 @@ final class UpdateSites {
         }
     }
 
-    private static @Nullable String hookFor(InvokeInstruction call) {
+    private @Nullable String hookFor(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
+        if (MAY_HELP.contains(name)
+                && (site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinTask")
+                        || site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinPool")
+                        || owner.matches("java/util/concurrent/(Future|ExecutorService)"))) {
+            return HELPING;
+        }
         if (!owner.startsWith("java/util/") || owner.startsWith("java/util/regex/")) {
             return null;
         }
@@ -65,13 +79,15 @@ final class UpdateSites {
         Bracket bracket = brackets.get(index);
         if (bracket != null && site.listing.at(index) instanceof InvokeInstruction call) {
             int[] slots = site.storeArguments(call.typeSymbol());
-            if (call.opcode() == Opcode.INVOKESTATIC) {
-                site.code.aload(slots[0]);
-            } else {
+            if (call.opcode() != Opcode.INVOKESTATIC) {
                 site.code.dup();
+            } else if (bracket.hook.equals(HELPING)) {
+                site.code.aconst_null();
+            } else {
+                site.code.aload(slots[0]);
             }
             site.hook(bracket.hook);
-            site.code.astore(bracket.frame);
+            site.code.astore(bracket.begun);
             site.loadArguments(call.typeSymbol(), slots);
             site.code.labelBinding(bracket.start);
         }
@@ -90,7 +106,12 @@ final class UpdateSites {
     }
 
     private void end(Bracket bracket, int completed) {
-        site.code.aload(bracket.frame).loadConstant(completed);
-        site.hook("updated");
+        site.code.aload(bracket.begun);
+        if (bracket.hook.equals(HELPING)) {
+            site.hook("helped");
+        } else {
+            site.code.loadConstant(completed);
+            site.hook("updated");
+        }
     }
 }

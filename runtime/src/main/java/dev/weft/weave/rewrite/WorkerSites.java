@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.shared.Homes;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
@@ -29,7 +30,11 @@ final class WorkerSites {
     private static final Pattern CONCURRENT_QUEUE = Pattern.compile("java/util/concurrent/\\w*(Queue|Deque)");
     private static final Set<String> TAKING = Names.words("""
             take takeFirst takeLast poll pollFirst pollLast pollFirstEntry pollLastEntry peek peekFirst peekLast element
-            remove removeFirst removeLast pop drainTo getAndSet exchange""");
+            remove removeFirst removeLast pop drainTo removeAll clear getAndSet exchange""");
+    private static final Set<String> EMPTYING = Names.words("drainTo removeAll clear");
+    private static final Set<String> LOOKING =
+            Names.words("iterator forEach stream toArray entrySet keySet values removeIf");
+    private static final Pattern KEEPS_ITS_OWN = Pattern.compile("(?i)pool|cache|recycle|hikari");
 
     private final WovenMethod site;
 
@@ -87,10 +92,6 @@ final class WorkerSites {
         if (site.isNamed(Names.INITIALISER) || !(site.listing.at(index) instanceof InvokeInstruction call)) {
             return;
         }
-        if (runsOthersTasks(call)) {
-            site.code.loadConstant("").dup().iconst_1();
-            site.hook("took");
-        }
         boolean calls = callsFunction(
                         site.owner.hierarchy,
                         call.opcode(),
@@ -108,6 +109,9 @@ final class WorkerSites {
             } else {
                 receiver = site.newLocal(TypeKind.REFERENCE);
                 site.code.dup().astore(receiver);
+                if (call.typeSymbol().returnType().isPrimitive()) {
+                    took(false, isShared(index, call)); // it may give the jobs to a callback
+                }
             }
             site.loadArguments(call.typeSymbol(), slots);
         }
@@ -126,8 +130,7 @@ final class WorkerSites {
             case InvokeInstruction call
             when call.name().equalsString(Names.CONSTRUCTOR) && isNoted(index, call) ->
                 site.hook(isQueue(call) ? "madeQueue" : "made");
-            case InvokeInstruction call
-            when receiver >= 0 -> took(!call.typeSymbol().returnType().isPrimitive(), receivesRequest(call) || locks());
+            case InvokeInstruction call when receiver >= 0 -> took(true, isShared(index, call));
             case FieldInstruction _ when receiver >= 0 -> took(true, true);
             case null, default -> {}
         }
@@ -139,6 +142,15 @@ final class WorkerSites {
                 .loadConstant(isShared ? 1 : 0);
         site.hook("took");
         receiver = -1;
+    }
+
+    /** Whether other threads can fill what the call takes from, whatever its class. Most that a method walks is its own. */
+    private boolean isShared(int index, InvokeInstruction call) {
+        String name = call.name().stringValue();
+        boolean isBulk = LOOKING.contains(name) || EMPTYING.contains(name);
+        return receivesRequest(call)
+                || (locks()
+                        && (!isBulk || site.listing.at(site.operands.producer(index, 0)) instanceof FieldInstruction));
     }
 
     /** Whether it reads a field that other threads can fill, and the method leaves null or another collection there. */
@@ -165,19 +177,15 @@ final class WorkerSites {
                                         || hierarchy.isSubtype(Names.of(field.type()), "java/util/Collection")));
     }
 
-    /** They run whatever a pool has, even a stream whose functions were attached before it turned parallel. */
-    private boolean runsOthersTasks(InvokeInstruction call) {
+    /** Whether it gets a request from a server's socket, or from a library's channel or broker. */
+    private boolean receivesRequest(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
-        return switch (call.name().stringValue()) {
-            case "helpQuiesce" -> site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinTask");
-            case "awaitQuiescence" -> site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinPool");
-            default -> false;
-        };
-    }
-
-    private static boolean receivesRequest(InvokeInstruction call) {
-        return call.name().stringValue().matches("accept|receive")
-                && call.owner().asInternalName().matches("java/(net|nio/channels)/\\w*(Socket|Channel)");
+        String name = call.name().stringValue();
+        return owner.matches("java/(net|nio/channels)/\\w*(Socket|Channel)")
+                ? name.matches("accept|receive")
+                : name.matches("take|poll|relaxedPoll|drain|receive\\w*")
+                        && site.owner.hierarchy.isWoven(owner)
+                        && !Homes.isApplications(owner);
     }
 
     /** Whether it makes a lambda, and does not just give it to a method of the JDK's that calls it at once. */
@@ -206,31 +214,52 @@ final class WorkerSites {
         return CONCURRENT_QUEUE.matcher(call.owner().asInternalName()).matches() && isApplications();
     }
 
-    /** A library's queues are mostly pools of buffers or connections. Its workers run closures, which are checked. */
     private boolean isApplications() {
-        return site.owner.hierarchy.isBesideShared(site.owner.info.name());
+        return Homes.isApplications(site.owner.info.name());
     }
 
     private boolean takes(int index, InvokeInstruction call) {
+        if (call.opcode() == Opcode.INVOKESTATIC || call.opcode() == Opcode.INVOKESPECIAL) {
+            return false;
+        }
+        if (receivesRequest(call)) {
+            return isApplications();
+        }
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (receivesRequest(call)) {
-            return call.opcode() != Opcode.INVOKESPECIAL && isApplications();
+        if (!owner.startsWith("java/util/") || owner.startsWith("java/util/stream/")) {
+            return false;
         }
-        boolean givesJob = name.equals("drainTo")
+        if (LOOKING.contains(name)) {
+            return isApplications() && removes();
+        }
+        boolean givesJob = (EMPTYING.contains(name) && (locks() || !name.equals("clear")))
                 || !(call.typeSymbol().returnType().isPrimitive()
                         || (site.listing.at(site.listing.next(index)) instanceof StackInstruction next
                                 && next.opcode() == Opcode.POP));
         return TAKING.contains(name)
                 && givesJob
-                && call.opcode() != Opcode.INVOKESTATIC
-                && call.opcode() != Opcode.INVOKESPECIAL
-                && owner.startsWith("java/util/")
-                && !owner.startsWith("java/util/stream/")
                 && (owner.startsWith("java/util/concurrent/")
                         || site.owner.hierarchy.info(owner).isInterface()
                         || locks())
-                && isApplications();
+                && (isApplications() || isLibrarysJob(call));
+    }
+
+    /** A library's pools and caches keep their own things in queues too, but do not wait for them. */
+    private boolean isLibrarysJob(InvokeInstruction call) {
+        String name = call.name().stringValue();
+        return call.owner().asInternalName().matches(".*(Queue|Deque|List)")
+                && name.matches("take.*|poll.*|drainTo|removeFirst")
+                && (name.startsWith("take")
+                        || !KEEPS_ITS_OWN.matcher(site.owner.info.name()).find());
+    }
+
+    /** Whether the method removes from some collection, so that what it looks at may be jobs. */
+    private boolean removes() {
+        return site.listing.elements.stream()
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && call.owner().asInternalName().startsWith("java/util/")
+                        && call.name().stringValue().matches("remove(If|All)?|clear"));
     }
 
     /** Whether the method takes a lock that is no shared object's monitor, as a hand-made queue does. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +26,11 @@ final class Batches {
 
     private final Map<Integer, String> faults = new ConcurrentSkipListMap<>();
     private long acknowledged;
-    private long refusedEscapes;
+    private long ownEscapes;
+    private long refusedOwnEscapes;
+
+    /** The holders that a crash has ended, by how. */
+    private final Map<Case.Ending, Integer> crashed = new EnumMap<>(Case.Ending.class);
 
     private interface Stage {
         void run(Case each) throws Exception;
@@ -41,8 +46,13 @@ final class Batches {
             batches.runOne(firstSeed + done, size);
             done += size;
             System.out.printf(
-                    "%d cases: %d writes acknowledged, %d escapes not made, %d faults%n",
-                    done, batches.acknowledged, batches.refusedEscapes, batches.faults.size());
+                    "%d cases: %d writes acknowledged, %d of %d own escapes not made, holders in a crash %s, %d faults%n",
+                    done,
+                    batches.acknowledged,
+                    batches.refusedOwnEscapes,
+                    batches.ownEscapes,
+                    batches.crashed,
+                    batches.faults.size());
         }
         assertThat(batches.faults.size())
                 .as("cases that broke the rule:%n%s", batches.report())
@@ -76,7 +86,11 @@ final class Batches {
         restart(second);
         for (Case each : cases) {
             acknowledged += each.acknowledged;
-            refusedEscapes += each.refusedEscapes;
+            ownEscapes += each.ownEscapes;
+            refusedOwnEscapes += each.refusedOwnEscapes;
+            if (each.metTheCrash) {
+                crashed.merge(each.ending, 1, Integer::sum);
+            }
         }
     }
 

@@ -46,7 +46,14 @@ final class Case {
     final List<String> story = new ArrayList<>();
 
     int acknowledged;
-    int refusedEscapes;
+
+    /** The changes that the object's own methods have tried by way of a static, and those that were not made. */
+    int ownEscapes;
+
+    int refusedOwnEscapes;
+
+    /** Whether the last holder was still in its hold at the crash. */
+    boolean metTheCrash;
 
     private final SplittableRandom random;
     private final String key;
@@ -273,6 +280,7 @@ final class Case {
 
     private void holderChanges(List<Change> changes) throws Exception {
         changes.forEach(rule::reached);
+        ownEscapes += changes.getFirst().route() == Route.STATIC ? 1 : 0;
         if (tell(changes, random.nextInt(4) == 0 ? Then.CALL_ANOTHER : Then.STAY)) {
             rule.race(changes, List.of(), false);
         } else {
@@ -282,10 +290,11 @@ final class Case {
 
     private void refused(Change change) {
         story.add("  not made");
+        require(change.route().isEscape(), "a change that is no escape was refused");
         require(
                 change.route() != Route.STATIC || holder == null || !published.contains(change.field()),
                 "the object's own change to a part that it has was refused");
-        refusedEscapes++;
+        refusedOwnEscapes += change.route() == Route.STATIC ? 1 : 0;
     }
 
     private boolean call(Change change) throws Exception {
@@ -297,6 +306,7 @@ final class Case {
 
     private void callBeside(Change change) throws Exception {
         story.add("call: " + change);
+        ownEscapes += change.route() == Route.STATIC ? 1 : 0;
         if (!call(change)) {
             refused(change);
             return;
@@ -452,6 +462,7 @@ final class Case {
         join(List.of(), lastCalls, holder != null || crashesHere);
         if (holder != null) {
             requireHolderGets(ThreadFailedError.class);
+            metTheCrash = true;
             holder = null;
             afterTheHold(false);
         } else if (crashesHere) {

@@ -35,6 +35,11 @@ public final class Faults {
         ask("ready", "");
     }
 
+    /** Waits until all nodes have equal shares, so that no shard moves. */
+    public static void awaitBalance() {
+        ask("balance", "");
+    }
+
     /** The nodes that have been evicted so far and why, as a text to compare with a later one. */
     public static String evictions() {
         return ask("evictions", "");

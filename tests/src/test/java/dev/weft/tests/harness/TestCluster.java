@@ -158,6 +158,7 @@ public final class TestCluster implements AutoCloseable {
             case "kill" -> local.kill(name);
             case "start" -> local.start(name);
             case "ready" -> local.awaitReady(Command.PATIENCE);
+            case "balance" -> awaitBalance(spec.nodes());
             case "spawn" -> run(name, Invoke.class.getName(), words[2], words[3]);
             case "succeed" -> clients.get(name).awaitSuccess();
             case "evictions" -> {

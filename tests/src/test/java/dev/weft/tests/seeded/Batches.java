@@ -17,7 +17,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Runs cases by the thousand, so that two crashes serve them all: one ends the last holds, and one shows what was saved. */
+/**
+ * Runs cases by the thousand, so that two crashes serve them all: one ends the last holds, and one shows what was saved. Every
+ * other batch begins while shards still move back to a restarted node, so its crash may miss some holders.
+ */
 final class Batches {
     private static final int SIZE = 4_000;
     private static final int AT_ONCE = 48;
@@ -43,10 +46,10 @@ final class Batches {
         int done = 0;
         while (done < count && batches.faults.isEmpty()) {
             int size = Math.min(SIZE, count - done);
-            batches.runOne(firstSeed + done, size);
+            batches.runOne(firstSeed + done, size, done / SIZE % 2 == 0);
             done += size;
             System.out.printf(
-                    "%d cases: %d writes acknowledged, %d of %d own escapes not made, holders in a crash %s, %d faults%n",
+                    "%d cases: %d writes acknowledged, %d of %d own escapes refused, holders in a crash %s, %d faults%n",
                     done,
                     batches.acknowledged,
                     batches.refusedOwnEscapes,
@@ -58,9 +61,15 @@ final class Batches {
                 .as("cases that broke the rule:%n%s", batches.report())
                 .isZero();
         assertThat(batches.acknowledged).as("acknowledged writes").isGreaterThan(4L * count);
+        // Two in three follow a fresh entry in the static, and none of those may be refused while its container is a
+        // part.
+        assertThat(batches.refusedOwnEscapes).as("own escapes not made").isLessThanOrEqualTo(batches.ownEscapes / 3);
     }
 
-    private void runOne(int firstSeed, int size) throws Exception {
+    private void runOne(int firstSeed, int size, boolean settled) throws Exception {
+        if (settled) {
+            Faults.awaitBalance();
+        }
         String doomed = "{" + firstSeed + "}";
         String other = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "{" + firstSeed + "/" + i + "}")
@@ -70,8 +79,12 @@ final class Batches {
         List<Case> cases = IntStream.range(firstSeed, firstSeed + size)
                 .mapToObj(seed -> new Case(seed, doomed, other))
                 .toList();
+        String planned = node(doomed);
         each(cases, Case::play);
         String victim = node(doomed);
+        if (settled) {
+            assertThat(victim).as("the doomed shard stays where it was").isEqualTo(planned);
+        }
         each(cases, each -> each.prepareFor(victim));
         cases.stream()
                 .filter(each -> !faults.containsKey(each.seed))
@@ -92,6 +105,19 @@ final class Batches {
                 crashed.merge(each.ending, 1, Integer::sum);
             }
         }
+        if (settled && faults.isEmpty()) {
+            requireCrashMet(cases, Case.Ending.DIES);
+            requireCrashMet(cases, Case.Ending.LOSES_ITS_NODE);
+        }
+    }
+
+    /** A few cases end before their last hold, since one of their calls has failed. */
+    private static void requireCrashMet(List<Case> cases, Case.Ending ending) {
+        List<Case> planned =
+                cases.stream().filter(each -> each.ending == ending).toList();
+        assertThat(planned.stream().filter(each -> each.metTheCrash).count())
+                .as("of %d cases in which the holder %s, those in which it met the crash", planned.size(), ending)
+                .isGreaterThanOrEqualTo(planned.size() * 3L / 4);
     }
 
     private static String node(String tag) {

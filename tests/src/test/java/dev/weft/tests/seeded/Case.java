@@ -47,7 +47,7 @@ final class Case {
 
     int acknowledged;
 
-    /** The changes that the object's own methods have tried by way of a static, and those that were not made. */
+    /** The changes that the object's own methods have tried by way of a static, and those that were refused. */
     int ownEscapes;
 
     int refusedOwnEscapes;
@@ -76,6 +76,9 @@ final class Case {
 
     /** The fields whose containers the static has got during this hold, so that nothing can have replaced them. */
     private final Set<Integer> published = new HashSet<>();
+
+    /** The fields for which the static has a container, which an undoing may have replaced. */
+    private final Set<Integer> inTheStatic = new HashSet<>();
 
     private boolean swapped;
     private boolean crashesHere;
@@ -276,11 +279,12 @@ final class Case {
         story.add("the static gets " + field);
         depot.publish(field);
         published.add(field);
+        inTheStatic.add(field);
     }
 
     private void holderChanges(List<Change> changes) throws Exception {
         changes.forEach(rule::reached);
-        ownEscapes += changes.getFirst().route() == Route.STATIC ? 1 : 0;
+        ownEscapes += isOwnEscape(changes.getFirst()) ? 1 : 0;
         if (tell(changes, random.nextInt(4) == 0 ? Then.CALL_ANOTHER : Then.STAY)) {
             rule.race(changes, List.of(), false);
         } else {
@@ -294,7 +298,11 @@ final class Case {
         require(
                 change.route() != Route.STATIC || holder == null || !published.contains(change.field()),
                 "the object's own change to a part that it has was refused");
-        refusedOwnEscapes += change.route() == Route.STATIC ? 1 : 0;
+        refusedOwnEscapes += isOwnEscape(change) ? 1 : 0;
+    }
+
+    private boolean isOwnEscape(Change change) {
+        return change.route() == Route.STATIC && inTheStatic.contains(change.field());
     }
 
     private boolean call(Change change) throws Exception {
@@ -306,7 +314,7 @@ final class Case {
 
     private void callBeside(Change change) throws Exception {
         story.add("call: " + change);
-        ownEscapes += change.route() == Route.STATIC ? 1 : 0;
+        ownEscapes += isOwnEscape(change) ? 1 : 0;
         if (!call(change)) {
             refused(change);
             return;

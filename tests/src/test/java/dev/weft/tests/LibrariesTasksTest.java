@@ -34,9 +34,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -56,6 +58,7 @@ class LibrariesTasksTest {
         FROM_A_LIBRARYS_QUEUE,
         RECEIVED_FROM_A_LIBRARY,
         A_LIBRARYS_WORKER,
+        A_PUBLISHERS_CONSUMER,
         BY_AN_ITERATOR,
         BY_A_MAPS_ENTRIES,
         BY_REMOVE_IF,
@@ -87,6 +90,8 @@ class LibrariesTasksTest {
         final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
         final Map<String, String> pending = new ConcurrentHashMap<>();
         final List<String> batch = new ArrayList<>();
+        final CompletableFuture<SubmissionPublisher<String>> publisher = new CompletableFuture<>();
+        final CountDownLatch published = new CountDownLatch(1);
         final Ring<String> ring = new Ring<>();
         final CompletableFuture<Thread> joiner = new CompletableFuture<>();
 
@@ -161,6 +166,10 @@ class LibrariesTasksTest {
         void ask() {
             Room room = Room.of(this);
             var _ = room.joiner.thenAccept(joiner -> runAStream(this, joiner));
+            var _ = room.publisher.thenAcceptAsync(publisher -> {
+                publisher.submit("asked");
+                room.published.countDown();
+            });
             POOL.execute(() -> {
                 room.put("asked");
                 room.started.countDown();
@@ -213,6 +222,15 @@ class LibrariesTasksTest {
         switch (way) {
             case A_LIBRARYS_WORKER ->
                 POOL.submit(room.ring.processor(desk::add)).get();
+            case A_PUBLISHERS_CONSUMER -> {
+                Future<?> consumed;
+                try (var publisher = new SubmissionPublisher<String>()) {
+                    consumed = publisher.consume(desk::add);
+                    room.publisher.complete(publisher);
+                    await(room.published);
+                }
+                consumed.get();
+            }
             case A_JOIN_HELPS_A_STREAM, A_GET_HELPS_A_STREAM -> {
                 try (ForkJoinPool pool = new ForkJoinPool(2)) {
                     pool.submit(() -> forkAndWait(room, way)).get();

@@ -25,6 +25,7 @@ import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.SubmissionPublisher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,8 @@ public final class Tasks {
         }
         // One that works for nobody says so too, since the JDK may run it in the middle of a holder's task.
         TaskScope scope = TaskScope.ofTask(threads, holdsParts);
-        if (scope.mayServe && (Workers.forwards(task) || Workers.isLibrarys(task))) {
+        if (scope.mayServe
+                && (runner instanceof SubmissionPublisher || Workers.forwards(task) || Workers.isLibrarys(task))) {
             scope = scope.outsideHolds();
         }
         boolean mayWrap =

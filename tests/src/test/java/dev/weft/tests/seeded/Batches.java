@@ -61,9 +61,8 @@ final class Batches {
                 .as("cases that broke the rule:%n%s", batches.report())
                 .isZero();
         assertThat(batches.acknowledged).as("acknowledged writes").isGreaterThan(4L * count);
-        // Two in three follow a fresh entry in the static, and none of those may be refused while its container is a
-        // part.
-        assertThat(batches.refusedOwnEscapes).as("own escapes not made").isLessThanOrEqualTo(batches.ownEscapes / 3);
+        // Only a container that an undoing has replaced may be refused to its own object.
+        assertThat(batches.refusedOwnEscapes).as("own escapes refused").isLessThanOrEqualTo(batches.ownEscapes / 10);
     }
 
     private void runOne(int firstSeed, int size, boolean settled) throws Exception {

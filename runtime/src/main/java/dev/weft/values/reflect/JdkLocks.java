@@ -1,18 +1,19 @@
 package dev.weft.values.reflect;
 
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.concurrent.locks.AbstractQueuedLongSynchronizer;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock.ReadLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock.WriteLock;
 
 /** Unlocks the JDK's locks for threads that never will. */
 public final class JdkLocks {
     private static final FieldSlot OWNER = FieldSlot.of(AbstractOwnableSynchronizer.class, "exclusiveOwnerThread");
-    private static final Class<?> READ_WRITE = Classes.jdkClass(ReentrantReadWriteLock.class.getName() + "$Sync");
-    private static final FieldSlot FIRST_READER = FieldSlot.of(READ_WRITE, "firstReader");
-    private static final FieldSlot FIRST_READERS_HOLDS = FieldSlot.of(READ_WRITE, "firstReaderHoldCount");
+    private static final FieldSlot STATE = FieldSlot.of(AbstractQueuedLongSynchronizer.class, "state");
+
+    /** A read-write lock counts all read holds in the upper half of its state. */
+    private static final long READ_HOLD = 1L << Integer.SIZE;
 
     private JdkLocks() {}
 
@@ -24,19 +25,31 @@ public final class JdkLocks {
         }
         Object sync = FieldSlot.of(type, "sync").require(lock);
         if (type == ReadLock.class) {
-            // Only the first reader's count is kept outside its own thread.
-            Object first = FIRST_READER.get(sync);
-            long holds = FIRST_READERS_HOLDS.bits(sync);
-            FIRST_READER.set(sync, Thread.currentThread());
-            FIRST_READERS_HOLDS.setBits(sync, 2);
-            lock.unlock();
-            FIRST_READERS_HOLDS.setBits(sync, holds);
-            FIRST_READER.set(sync, first);
+            dropReadHold(lock, sync);
         } else if (OWNER.get(sync) == holder) {
             OWNER.set(sync, Thread.currentThread());
             lock.unlock();
             if (OWNER.get(sync) == Thread.currentThread()) {
                 OWNER.set(sync, holder);
+            }
+        }
+    }
+
+    /**
+     * Changes only the count of all holds, since living readers may be using the counts by thread. Giving up a hold of our own
+     * afterwards wakes a writer. If none is to be had, the holder has the write lock too, and its unlocking does that.
+     */
+    private static void dropReadHold(Lock lock, Object sync) {
+        boolean locked = lock.tryLock();
+        try {
+            long state;
+            do {
+                state = STATE.bits(sync);
+            } while (state / READ_HOLD > (locked ? 1 : 0)
+                    && !RawMemory.compareAndSetLong(sync, STATE.offset(), state, state - READ_HOLD));
+        } finally {
+            if (locked) {
+                lock.unlock();
             }
         }
     }

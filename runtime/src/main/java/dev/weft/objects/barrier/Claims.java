@@ -1,10 +1,10 @@
 package dev.weft.objects.barrier;
 
+import dev.weft.loop.SpinLock;
 import dev.weft.values.identity.IdentityHashes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +83,7 @@ final class Claims {
         }
     }
 
-    /** A spin lock, since a thread that waits here must keep its carrier. */
-    private final AtomicBoolean adding = new AtomicBoolean();
+    private final SpinLock adding = new SpinLock();
 
     private volatile Table table = new Table(LEAST_SLOTS);
 
@@ -110,10 +109,7 @@ final class Claims {
     Claim add(Object part, Parts.Owner owner, long walk, long fields) {
         Claim made = new Claim(part, owner, walk, fields);
         int hash = hash(part);
-        while (!adding.compareAndSet(false, true)) {
-            Thread.onSpinWait();
-        }
-        try {
+        try (var _ = adding.lock()) {
             Claim first = find(part);
             if (first != null) {
                 return first;
@@ -123,8 +119,6 @@ final class Claims {
             }
             table.add(hash, made);
             return made;
-        } finally {
-            adding.set(false);
         }
     }
 

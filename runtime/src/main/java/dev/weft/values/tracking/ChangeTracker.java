@@ -1,6 +1,7 @@
 package dev.weft.values.tracking;
 
 import dev.weft.RefusedError;
+import dev.weft.loop.SpinLock;
 import dev.weft.model.StateEdit;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.ObjectTable;
@@ -11,7 +12,6 @@ import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +46,8 @@ public final class ChangeTracker {
         void dropped(Object part);
     }
 
-    /**
-     * Guards the fields and the index's marks. It spins, since a thread that left its carrier here could be kept off it
-     * by the very save that then needs the lock. So nothing that may block runs under it.
-     */
-    private final AtomicBoolean locked = new AtomicBoolean();
+    /** Guards the fields and the index's marks. */
+    private final SpinLock lock = new SpinLock();
 
     /** Null while an edit is being made from it. */
     private @Nullable StateIndex index;
@@ -66,16 +63,6 @@ public final class ChangeTracker {
     private int rest;
     private int lastRest;
 
-    private void lock() {
-        while (!locked.compareAndSet(false, true)) {
-            Thread.onSpinWait();
-        }
-    }
-
-    private void unlock() {
-        locked.setRelease(false);
-    }
-
     /** Under the lock. An edit that another thread's report has passed by cannot be built on. */
     private @Nullable StateIndex reportTo() {
         editor = editor == Thread.currentThread() ? editor : null;
@@ -84,12 +71,9 @@ public final class ChangeTracker {
 
     /** Before or after a change to the object. False if that is known not to be in the state. */
     public boolean changed(Object target) {
-        lock();
-        try {
+        try (var _ = lock.lock()) {
             StateIndex known = reportTo();
             return known == null || known.changed(target);
-        } finally {
-            unlock();
         }
     }
 
@@ -99,22 +83,19 @@ public final class ChangeTracker {
             return false;
         }
         int hash = Objects.hashCode(key);
-        lock();
-        try {
+        try (var _ = lock.lock()) {
             StateIndex known = reportTo();
             return known == null || known.changedKey(table, hash);
-        } finally {
-            unlock();
         }
     }
 
     /** Anything may have changed. */
     public void lose() {
-        lock();
-        if (reportTo() != null) {
-            failed();
+        try (var _ = lock.lock()) {
+            if (reportTo() != null) {
+                failed();
+            }
         }
-        unlock();
     }
 
     /** Under the lock. */
@@ -138,19 +119,19 @@ public final class ChangeTracker {
             Function<Out, StateIndex> newIndex,
             Scratch scratch,
             ObjectTables tables) {
-        lock();
-        if (index != null && !Arrays.equals(state, last)) {
-            failed();
-        }
-        StateIndex known = index;
-        boolean rests = known == null && rest-- > 0;
-        index = null;
-        state = null;
-        editor = Thread.currentThread();
-        isEditing = !rests;
-        unlock();
-        if (rests) {
-            return null;
+        StateIndex known;
+        try (var _ = lock.lock()) {
+            if (index != null && !Arrays.equals(state, last)) {
+                failed();
+            }
+            known = index;
+            index = null;
+            state = null;
+            editor = Thread.currentThread();
+            isEditing = known != null || rest-- <= 0;
+            if (!isEditing) {
+                return null;
+            }
         }
         tables.putTable(body, last, null);
         Out out = scratch.take();
@@ -173,16 +154,16 @@ public final class ChangeTracker {
     }
 
     private void finish(@Nullable Edit edit, boolean wasRevised) {
-        lock();
-        if (edit == null || editor == null) {
-            failed();
-        } else {
-            index = edit.made;
-            edits += wasRevised ? 1 : 0;
+        try (var _ = lock.lock()) {
+            if (edit == null || editor == null) {
+                failed();
+            } else {
+                index = edit.made;
+                edits += wasRevised ? 1 : 0;
+            }
+            editor = null;
+            isEditing = false;
         }
-        editor = null;
-        isEditing = false;
-        unlock();
     }
 
     private final class Edit implements StateEdit, ObjectTable {
@@ -212,9 +193,9 @@ public final class ChangeTracker {
         @Override
         public byte[] apply(boolean inPlace) {
             byte[] next = splice.apply(inPlace);
-            lock();
-            state = index == made ? next : null;
-            unlock();
+            try (var _ = lock.lock()) {
+                state = index == made ? next : null;
+            }
             made.saved();
             tables.putTable(body, next, this);
             return next;
@@ -223,12 +204,9 @@ public final class ChangeTracker {
         /** One who asks during the next edit is not the saver, and wants only a hint. */
         @Override
         public List<Object> objects() {
-            lock();
-            try {
+            try (var _ = lock.lock()) {
                 objects = objects != null || isEditing ? objects : made.objects();
                 return objects != null ? objects : List.of(body);
-            } finally {
-                unlock();
             }
         }
     }

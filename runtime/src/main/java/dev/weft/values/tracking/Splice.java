@@ -1,5 +1,6 @@
 package dev.weft.values.tracking;
 
+import dev.weft.store.delta.Patch;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,27 +62,18 @@ final class Splice {
         return edits.stream().mapToLong(edit -> edit.bytes.length).sum();
     }
 
-    /** Turns the state and whatever follows it into the new state and this trailer. It is in the format of the store's patches. */
+    /** A {@link Patch} that turns the state and whatever follows it into the new state and this trailer. */
     byte[] patch(byte[] trailer) {
-        Out patch = new Out().varint(length + trailer.length);
-        Out literal = new Out();
+        Patch patch = new Patch(Math.toIntExact(length + trailer.length));
         int copied = 0;
         for (Edit edit : edits) {
-            step(patch, literal, copied, edit.start);
-            literal.raw(edit.bytes, 0, edit.bytes.length);
+            patch.keep(copied, edit.start - copied);
+            patch.add(edit.bytes, 0, edit.bytes.length);
             copied = edit.end;
         }
-        step(patch, literal, copied, state.length);
-        return patch.bytes(literal.raw(trailer, 0, trailer.length).toBytes())
-                .varint(0)
-                .toBytes();
-    }
-
-    private static void step(Out patch, Out literal, int from, int to) {
-        if (from < to) {
-            patch.bytes(literal.toBytes()).varint(to - from).varint(from);
-            literal.truncate(0);
-        }
+        patch.keep(copied, state.length - copied);
+        patch.add(trailer, 0, trailer.length);
+        return patch.finish();
     }
 
     /** The new state. It is the old array, overwritten, if that is allowed and no byte has to move. */

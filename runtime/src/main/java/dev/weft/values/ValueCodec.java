@@ -48,22 +48,9 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public void writeOne(Out out, @Nullable Object value, String what) {
-        if (!flat.writeOne(out, value)) {
-            graphs.writeCall(out, new Object[] {value}, what);
-        }
-    }
-
-    @Override
     public @Nullable Object[] read(In in) {
         @Nullable Object[] values = flat.read(in);
         return values != null ? values : graphs.readValues(in);
-    }
-
-    @Override
-    public @Nullable Object readOne(In in) {
-        Object value = flat.readOne(in);
-        return value != FlatCodec.NOT_FLAT ? value : graphs.readValues(in)[0];
     }
 
     @Override

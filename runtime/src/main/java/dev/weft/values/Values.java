@@ -18,15 +18,8 @@ public interface Values {
     /** Writes the values as one graph, so that what they share stays shared. {@code what} names them in errors. */
     void write(Out out, @Nullable Object[] values, String what);
 
-    /** Gives the same bytes as {@link #write} does for an array of this one value. */
-    void writeOne(Out out, @Nullable Object value, String what);
-
     @Nullable
     Object[] read(In in);
-
-    /** Reads a graph of one value. */
-    @Nullable
-    Object readOne(In in);
 
     /** The body's state. */
     byte[] save(Object body);

@@ -50,16 +50,6 @@ public final class FlatCodec {
         return true;
     }
 
-    /** As {@link #write}, for a graph of one value. */
-    public boolean writeOne(Out out, @Nullable Object value) {
-        int start = out.size();
-        if (writeValue(out.u8(Tag.VERSION).u8(1), value)) {
-            return true;
-        }
-        out.truncate(start);
-        return false;
-    }
-
     private static boolean isObject(@Nullable Object value) {
         return value != null && !Scalars.isScalarType(value.getClass());
     }
@@ -88,16 +78,6 @@ public final class FlatCodec {
             in.rewind(start);
         }
         return values;
-    }
-
-    /** Reads a graph of one value, or gives {@link #NOT_FLAT}. */
-    public @Nullable Object readOne(In in) {
-        int start = in.position();
-        Object value = readCount(in) != 1 ? NOT_FLAT : isAtObject(in) ? readObject(in) : scalars.read(in);
-        if (value == NOT_FLAT) {
-            in.rewind(start);
-        }
-        return value;
     }
 
     /** The first byte of the number of values; too many if the graph is of another version. */

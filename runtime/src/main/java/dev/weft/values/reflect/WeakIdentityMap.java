@@ -2,9 +2,7 @@ package dev.weft.values.reflect;
 
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +24,6 @@ public final class WeakIdentityMap<V> {
 
     public void remove(Object owner) {
         entries.remove(new Key(owner, null));
-    }
-
-    /** The objects that have a value now. */
-    public List<Object> owners() {
-        return entries.isEmpty()
-                ? List.of()
-                : entries.keySet().stream()
-                        .map(Key::get)
-                        .filter(Objects::nonNull)
-                        .toList();
     }
 
     public boolean isEmpty() {

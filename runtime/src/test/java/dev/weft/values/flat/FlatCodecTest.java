@@ -75,21 +75,6 @@ class FlatCodecTest {
         }
     }
 
-    @Test
-    void oneValueHasTheBytesOfAnArrayOfIt() {
-        Flat notFlat = new Flat();
-        notFlat.first = null;
-        for (Object value : new Object[] {null, 7, "text", "long".repeat(16), new Flat(), notFlat, List.of(1)}) {
-            byte[] expected = walked(new Object[] {value});
-            Out out = new Out().u8(9);
-            codecs.codec.writeOne(out, value, "the result");
-            In in = new In(out.toBytes(), 1, out.size() - 1);
-            assertThat(out.toBytes()).hasSize(1 + expected.length).endsWith(expected);
-            assertThat(walked(new Object[] {codecs.codec.readOne(in)})).isEqualTo(expected);
-            assertThat(in.remaining()).isZero();
-        }
-    }
-
     record Left(int one) {}
 
     record Last(int two) {}
@@ -98,7 +83,7 @@ class FlatCodecTest {
     @Test
     void similarClassesAreToldApart() {
         for (Object value : List.of(new Left(1), new Last(2), new Left(3), new Left(4), new Last(5))) {
-            assertThat(codecs.flat.readOne(new In(walked(value)))).isEqualTo(value);
+            assertThat(codecs.flat.read(new In(walked(value)))).containsExactly(value);
         }
     }
 }

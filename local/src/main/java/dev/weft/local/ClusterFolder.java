@@ -6,10 +6,10 @@ import com.google.gson.JsonParseException;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
 import dev.weft.weave.hierarchy.ClassPath;
+import dev.weft.wire.Bytes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -18,7 +18,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +88,7 @@ final class ClusterFolder {
     }
 
     void write(Roster roster) throws IOException {
-        Path draft = dir.resolve("local.json.new");
-        Files.writeString(draft, GSON.toJson(new Stored(FORMAT, checksum(roster), roster)));
-        force(draft);
-        Files.move(draft, rosterFile(), StandardCopyOption.ATOMIC_MOVE);
+        PrivateFiles.replace(rosterFile(), GSON.toJson(new Stored(FORMAT, checksum(roster), roster)));
     }
 
     LocalProcess describe(Roster roster, Roster.Entry entry) {
@@ -167,7 +163,7 @@ final class ClusterFolder {
                 }
             }
             Files.delete(staged);
-            force(dir);
+            PrivateFiles.sync(dir);
         }
     }
 
@@ -190,15 +186,7 @@ final class ClusterFolder {
         return dir.resolve("local.json");
     }
 
-    private static void force(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
-    }
-
     private static long checksum(Roster roster) {
-        CRC32C crc = new CRC32C();
-        crc.update(GSON.toJson(roster).getBytes(StandardCharsets.UTF_8));
-        return crc.getValue();
+        return Integer.toUnsignedLong(Bytes.checksum(GSON.toJson(roster)));
     }
 }

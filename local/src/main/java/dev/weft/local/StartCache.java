@@ -1,5 +1,6 @@
 package dev.weft.local;
 
+import dev.weft.config.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -76,9 +77,7 @@ public final class StartCache {
         try {
             Training.run(draft);
             for (Path file : list(draft)) {
-                try (FileChannel cache = FileChannel.open(file)) {
-                    cache.force(true);
-                }
+                PrivateFiles.sync(file);
             }
             Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException | RuntimeException e) {

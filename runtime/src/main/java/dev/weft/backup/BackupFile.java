@@ -1,5 +1,6 @@
 package dev.weft.backup;
 
+import dev.weft.config.PrivateFiles;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
@@ -18,8 +19,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -66,12 +65,9 @@ public final class BackupFile implements AutoCloseable {
         Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Path draft = Files.createTempFile(folder, ".weft-backup-", ".part");
         draft.toFile().deleteOnExit();
-        try (FileChannel to = FileChannel.open(draft, StandardOpenOption.WRITE);
-                FileChannel entries = FileChannel.open(folder)) {
-            long objects = write(Channels.newOutputStream(to), age, source);
-            to.force(true);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            entries.force(true);
+        try (OutputStream to = Files.newOutputStream(draft)) {
+            long objects = write(to, age, source);
+            PrivateFiles.publish(draft, file);
             return objects;
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);

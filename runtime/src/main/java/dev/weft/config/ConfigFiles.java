@@ -1,24 +1,20 @@
 package dev.weft.config;
 
 import dev.weft.model.Address;
+import dev.weft.wire.Bytes;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.zip.CRC32C;
 
 /**
  * A {@link ClusterConfig} on disk. The settings file has the format's version and every file's checksum. It is written
@@ -134,20 +130,8 @@ final class ConfigFiles {
         return token;
     }
 
-    /** Private from its creation, and whole or absent after a power cut. */
     private static void write(Path dir, String name, String text) throws IOException {
-        Path draft = Files.createTempFile(dir, name, ".tmp", PrivateFiles.FILE);
-        try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-            ByteBuffer bytes = StandardCharsets.UTF_8.encode(text + "\n");
-            while (bytes.hasRemaining()) {
-                channel.write(bytes);
-            }
-            channel.force(true);
-        }
-        Files.move(draft, dir.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel folder = FileChannel.open(dir)) {
-            folder.force(true);
-        }
+        PrivateFiles.replace(dir.resolve(name), text + "\n");
     }
 
     private static String readChecked(Path dir, String name, Properties settings) {
@@ -173,8 +157,6 @@ final class ConfigFiles {
     }
 
     private static String checksum(String text) {
-        CRC32C crc = new CRC32C();
-        crc.update(text.replaceAll("\\s", "").getBytes(StandardCharsets.UTF_8));
-        return HexFormat.of().toHexDigits((int) crc.getValue());
+        return HexFormat.of().toHexDigits(Bytes.checksum(text.replaceAll("\\s", "")));
     }
 }

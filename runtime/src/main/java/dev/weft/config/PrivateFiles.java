@@ -1,14 +1,17 @@
 package dev.weft.config;
 
 import java.io.IOException;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.Set;
 
-/** Keys, saved state and logs are for their owner alone, whatever the umask. */
+/** Makes the files of keys, saved state and logs. They are for their owner alone, whatever the umask. */
 public final class PrivateFiles {
     private static final Set<PosixFilePermission> OWNER = PosixFilePermissions.fromString("rwx------");
 
@@ -35,6 +38,29 @@ public final class PrivateFiles {
                                 + " owns, such as a new one inside it",
                         e);
             }
+        }
+    }
+
+    /** Makes or replaces the file. It is private from its creation, and after a power cut it is the old one or the new. */
+    public static void replace(Path file, String text) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(draft);
+        Files.writeString(Files.createFile(draft, FILE), text);
+        publish(draft, file);
+    }
+
+    /** Gives a finished file its name in the same folder, durably. */
+    public static void publish(Path draft, Path file) throws IOException {
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    }
+
+    /** Makes a file's contents durable, or the names in a folder. */
+    public static void sync(Path path) throws IOException {
+        // A plain FileChannel would fail on an interrupted thread. This one forces in the calling thread too.
+        try (var channel = AsynchronousFileChannel.open(path)) {
+            channel.force(true);
         }
     }
 

@@ -1,12 +1,9 @@
 package dev.weft.objects;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.claims.Claim;
+import dev.weft.config.PrivateFiles;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Threads;
 import dev.weft.values.naming.FormerNames;
@@ -15,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -99,10 +95,8 @@ public final class KnownClasses {
         all.addAll(names);
         gone.forEach(all::remove);
         if (file != null && !all.equals(accepted)) {
-            Path draft = file.resolveSibling(FILE + ".new");
             try {
-                Files.write(draft, all, CREATE, TRUNCATE_EXISTING, SYNC);
-                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+                PrivateFiles.replace(file, String.join("\n", all));
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot write " + file + ": " + e.getMessage(), e);
             }

@@ -3,6 +3,7 @@ package dev.weft.wire;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 
 /** Little-endian numbers at any offset of an array. */
@@ -56,6 +57,16 @@ public final class Bytes {
         return -1;
     }
 
+    /** Of the text in UTF-8. */
+    public static int checksum(String text) {
+        return checksum(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static int checksum(byte[] bytes) {
+        return checksum(bytes, 0, bytes.length);
+    }
+
+    /** CRC-32C. */
     public static int checksum(byte[] bytes, int offset, int length) {
         var crc = new CRC32C();
         crc.update(bytes, offset, length);

@@ -3,6 +3,7 @@ package dev.weft.controller.ratis;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.Saved;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -71,7 +71,7 @@ final class SeatFolders {
 
     /** The snapshot file's contents: a checksum, then the state. */
     static byte[] seal(byte[] state) {
-        return new Out().i32(checksum(state)).raw(state, 0, state.length).toBytes();
+        return new Out().i32(Bytes.checksum(state)).raw(state, 0, state.length).toBytes();
     }
 
     static byte[] unseal(Path file) throws IOException {
@@ -79,17 +79,11 @@ final class SeatFolders {
         if (in.remaining() >= Integer.BYTES) {
             int expected = in.i32();
             byte[] state = in.raw(in.remaining());
-            if (checksum(state) == expected) {
+            if (Bytes.checksum(state) == expected) {
                 return state;
             }
         }
         throw new IOException(file + " fails its checksum");
-    }
-
-    private static int checksum(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
     }
 
     private static Saved read(Path seat) {

@@ -30,7 +30,7 @@ public final class FolderDisk implements Disk, Closeable {
         boolean existed = Files.isDirectory(folder);
         PrivateFiles.claimFolder(folder);
         if (!existed) {
-            sync(folder.toAbsolutePath().resolve(".."));
+            PrivateFiles.sync(folder.toAbsolutePath().resolve(".."));
         }
         lock = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), PrivateFiles.FILE);
         try {
@@ -107,13 +107,7 @@ public final class FolderDisk implements Disk, Closeable {
 
     @Override
     public void syncFolder() throws IOException {
-        sync(folder);
-    }
-
-    private static void sync(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
-            channel.force(true);
-        }
+        PrivateFiles.sync(folder);
     }
 
     @Override

@@ -21,7 +21,7 @@ record FolderOwner(String cluster, String node) {
     private static final String SALT_LINE = "salt ";
 
     int mark() {
-        return checksum(cluster + "\n" + node);
+        return Bytes.checksum(cluster + "\n" + node);
     }
 
     /** Refuses a folder that is someone else's or too new. Returns its salt, unless the file is old, missing or damaged. */
@@ -86,11 +86,6 @@ record FolderOwner(String cluster, String node) {
     }
 
     private static String checksumLine(List<String> lines) {
-        return "checksum " + HexFormat.of().toHexDigits(checksum(String.join("\n", lines)));
-    }
-
-    private static int checksum(String text) {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        return Bytes.checksum(bytes, 0, bytes.length);
+        return "checksum " + HexFormat.of().toHexDigits(Bytes.checksum(String.join("\n", lines)));
     }
 }

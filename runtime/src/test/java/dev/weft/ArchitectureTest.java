@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaFieldAccess.AccessType;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.weft.member.Member;
@@ -74,6 +76,20 @@ class ArchitectureTest {
                 Frame.running Frame.written Frame.reached Frame.filled Frame.glanced Frame.read Frame.hasRead
                 Frame.keepsPart WriteBarrier.armed
                 """));
+    }
+
+    /** A field that nobody reads is dead code, or a check that a change has dropped. A sink only defeats the JIT. */
+    @Test
+    void everyFieldIsRead() {
+        Stream<String> unread = RUNTIME.stream()
+                .flatMap(type -> type.getFields().stream())
+                .filter(field -> !field.getModifiers().contains(JavaModifier.FINAL)
+                        && !field.getName().equals("sink"))
+                .filter(field -> !field.getAccessesToSelf().isEmpty()
+                        && field.getAccessesToSelf().stream()
+                                .noneMatch(access -> access.getAccessType() == AccessType.GET))
+                .map(JavaField::getFullName);
+        assertThat(unread).isEmpty();
     }
 
     @Test

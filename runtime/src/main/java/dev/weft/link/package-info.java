@@ -1,7 +1,7 @@
 /**
  * Reliable messages between incarnations, over connections that may break. Protocols see only {@link
  * dev.weft.link.Links}. {@code Wire} has the frames, {@code Outbox} and {@code Inbox} the rules that lose and double
- * nothing, {@code Peer} the choice of connection, and {@code Silence} the probing. Nothing here touches a socket or a
- * clock.
+ * nothing, {@code PeerLink} the choice of connection, and {@code Silence} the probing. Nothing here touches a socket
+ * or a clock.
  */
 package dev.weft.link;

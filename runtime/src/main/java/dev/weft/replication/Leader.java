@@ -500,8 +500,8 @@ final class Leader implements Flusher.Copies {
         if (!serving()) {
             return false;
         }
-        byte[] lastWords = site.listener().handOver(replica.shard);
-        return feed != null && feed.sendNote(lastWords);
+        byte[] forSuccessor = site.listener().handOver(replica.shard);
+        return feed != null && feed.sendNote(forSuccessor);
     }
 
     private void report(Kind kind, int node) {

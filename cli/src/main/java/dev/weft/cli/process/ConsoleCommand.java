@@ -71,7 +71,7 @@ public final class ConsoleCommand implements Callable<Integer> {
         ConsoleServer server = Serving.start("the console", () -> new ConsoleServer(options));
         Serving.atExit(server::close);
         System.out.println(Server.startedLine("The console", server.address()) + "; open " + server.url());
-        Thread.currentThread().join();
+        Serving.untilStopped();
         return 0;
     }
 

@@ -75,7 +75,7 @@ public final class Peers {
         return fresh().stream().filter(this::hearsMe).count() == size() - 1;
     }
 
-    /** {@code arrival} numbers the incoming connections, so that a dead process's last beats cannot follow its heir's. */
+    /** {@code arrival} numbers the incoming connections, so that a dead process's last beats cannot follow its successor's. */
     public void heard(Beat beat, long arrival) {
         if (beat.index() >= size() || beat.index() == self) {
             throw new IllegalArgumentException("the peer says that it is controller " + beat.index()

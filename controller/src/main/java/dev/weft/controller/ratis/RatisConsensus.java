@@ -25,8 +25,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("weft-log").daemon().factory());
-    private final ScheduledExecutorService lookout = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("weft-lookout").daemon().factory());
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("weft-raft-poller").daemon().factory());
 
     private volatile @Nullable RatisSeat seat;
 
@@ -36,14 +36,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         this.config = config;
         this.index = index;
         folders = new SeatFolders(dataDir.resolve("controller-" + index + "-of-" + config.id()));
-        var _ = lookout.scheduleWithFixedDelay(
+        var _ = poller.scheduleWithFixedDelay(
                 () -> withSeat(Runnable::run, RatisSeat::look), 0, RatisSeat.LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void open(Listener listener) {
         giveUpSeat();
-        seat = new RatisSeat(loop, listener, config, lookout);
+        seat = new RatisSeat(loop, listener, config, poller);
         withSeat(worker, fresh -> {
             Saved saved = folders.keepNewest();
             long id = random.nextLong();
@@ -77,7 +77,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        lookout.shutdownNow();
+        poller.shutdownNow();
     }
 
     private void giveUpSeat() {

@@ -53,7 +53,7 @@ final class RatisSeat {
     private final Loop loop;
     private final Consensus.Listener listener;
     private final ClusterConfig config;
-    private final Executor lookout;
+    private final Executor poller;
     private final LogReader reader = new LogReader(this);
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
@@ -62,24 +62,24 @@ final class RatisSeat {
     /** Looks since the oldest proposal that no commit has followed, or 0 if there is none. */
     private final AtomicInteger uncommittedLooks = new AtomicInteger();
 
-    /** Looks since the loop last ran a task of this seat's lookout. */
+    /** Looks since the loop last ran a task of this seat's poller. */
     private final AtomicInteger loopLooks = new AtomicInteger();
 
     private volatile @Nullable RaftServer server;
     private volatile RaftServer.@Nullable Division division;
     private volatile boolean abandoned;
 
-    // Only the lookout's thread uses these.
+    // Only the poller's thread uses these.
     private Standing told = Standing.NONE;
     private int unreadyLooks;
 
     private int patienceLooks = LEAST_PATIENCE_LOOKS;
 
-    RatisSeat(Loop loop, Consensus.Listener listener, ClusterConfig config, Executor lookout) {
+    RatisSeat(Loop loop, Consensus.Listener listener, ClusterConfig config, Executor poller) {
         this.loop = loop;
         this.listener = listener;
         this.config = config;
-        this.lookout = lookout;
+        this.poller = poller;
     }
 
     /** Blocks. */
@@ -162,7 +162,7 @@ final class RatisSeat {
     }
 
     void lookSoon() {
-        lookout.execute(this::tellStanding);
+        poller.execute(this::tellStanding);
     }
 
     /**

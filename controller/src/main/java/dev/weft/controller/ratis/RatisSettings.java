@@ -86,18 +86,19 @@ final class RatisSettings {
      */
     static Parameters parameters(Credentials credentials, BooleanSupplier started) {
         Parameters parameters = new Parameters();
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(new Door(started)));
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (builder, _) -> builder.intercept(new RefuseUntilStarted(started)));
         GrpcConfigKeys.TLS.setConf(
                 parameters,
                 new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authority(), true));
         return parameters;
     }
 
-    private record Door(BooleanSupplier open) implements ServerInterceptor {
+    private record RefuseUntilStarted(BooleanSupplier started) implements ServerInterceptor {
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            if (open.getAsBoolean()) {
+            if (started.getAsBoolean()) {
                 return next.startCall(call, headers);
             }
             call.close(Status.UNAVAILABLE.withDescription("this seat has not started"), new Metadata());

@@ -185,7 +185,7 @@ public final class Admin implements AutoCloseable {
         Round(List<Integer> indexes, Ask ask) {
             due = indexes.size();
             loop.execute(() -> indexes.forEach(index -> {
-                connections.add(network.connect(controllers.get(index), new Ear(index)));
+                connections.add(network.connect(controllers.get(index), new ReplyReceiver(index)));
                 connections.getLast().send(ask);
             }));
         }
@@ -206,10 +206,10 @@ public final class Admin implements AutoCloseable {
             loop.execute(() -> connections.forEach(Network.Connection::close));
         }
 
-        private final class Ear implements Network.Receiver {
+        private final class ReplyReceiver implements Network.Receiver {
             private final int controller;
 
-            Ear(int controller) {
+            ReplyReceiver(int controller) {
                 this.controller = controller;
             }
 

@@ -8,7 +8,7 @@ import java.security.NoSuchAlgorithmException;
 
 /**
  * Names monitors in call chains, by SipHash-1-3 of the ref under a key that the whole cluster has. Two monitors with
- * one name would pass for a re-entry, and keys that collide in {@link Ref#hash} can be worked out.
+ * one name would pass for a re-entry, and {@link Ref#hash} would let a user choose two keys with the same hash.
  */
 public final class MonitorNames {
     private static final int FINAL_ROUNDS = 3;

@@ -144,9 +144,9 @@ final class Planner {
         Entry entry = entries[shard];
         IntList voters = entry.voters();
         if (nodes.get(entry.primary()).draining()) {
-            int heir = fewestPrimaries(voters);
-            if (nodes.get(heir).open()) {
-                set(shard, entry.withSuccessor(heir));
+            int successor = fewestPrimaries(voters);
+            if (nodes.get(successor).open()) {
+                set(shard, entry.withSuccessor(successor));
                 return;
             }
         }

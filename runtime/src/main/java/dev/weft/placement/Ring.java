@@ -50,18 +50,18 @@ final class Ring {
                 .sorted(Comparator.comparing(Node::name))
                 .forEach(node -> machines.computeIfAbsent(node.machine(), _ -> new ArrayList<>())
                         .add(node));
-        record Seat(Node node, double angle) {}
-        List<Seat> seats = new ArrayList<>();
+        record Place(Node node, double angle) {}
+        List<Place> places = new ArrayList<>();
         double phase = 0;
         for (List<Node> machine : machines.values()) {
             for (int i = 0; i < machine.size(); i++) {
-                seats.add(new Seat(machine.get(i), (i + phase) / machine.size()));
+                places.add(new Place(machine.get(i), (i + phase) / machine.size()));
             }
             phase += 1.0 / machines.size();
         }
-        return seats.stream()
-                .sorted(Comparator.comparingDouble(Seat::angle))
-                .map(Seat::node)
+        return places.stream()
+                .sorted(Comparator.comparingDouble(Place::angle))
+                .map(Place::node)
                 .toList();
     }
 }

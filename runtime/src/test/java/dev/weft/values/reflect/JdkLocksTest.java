@@ -38,6 +38,7 @@ class JdkLocksTest {
     }
 
     @Test
+    @SuppressWarnings("LockNotBeforeTry")
     void aLivingReaderKeepsItsOwnHolds() throws Exception {
         int abandoned = 200_000;
         Thread holder = Thread.ofPlatform().unstarted(() -> {

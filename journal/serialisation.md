@@ -98,3 +98,12 @@ the same bytes for 5,000 random graphs and 234 other samples, as calls and as st
 
 **A wrong guess** was that a move of classes cannot change behaviour. The weaver knew the runtime by exact package names, and the write barrier
 knew the codec's frames by one class's package. No test failed for the second; `aSaveMayHashAConstantThatKeepsItsHash` now covers it.
+
+## A read by offset crashes the compiler
+
+An outside check lost nine JVMs in 14 minutes with no fault injected, all in the optimising compiler, while it compiled the reading of a `List.of`. That code builds one of
+three kinds of list, and copies its fields by offset into an object that already exists. The compiler tries to do without the short-lived list, and dereferences null on a load whose offset is not
+constant (JDK-8379129). None of our own loads returned immutable lists of several sizes often enough to compile that method.
+
+A loop of 100,000 such calls crashed its client in 4 runs of 5. Weft's processes now run with `-XX:-ReduceAllocationMerges`, since the same optimisation can also make wrong
+code (JDK-8385993). An embedded client does not get our options, so `ShallowCopier` also makes its source escape. With that alone, none of 8 runs crashed.

@@ -243,3 +243,36 @@ Dropped on paper:
 | Fewer routine probes | It gains 1% of the frames, and finds a dead proxy four times later |
 
 What remains is the design's: a plan takes about 35 hops in turn, half of them to backups and back, where the floor takes 18.
+
+## The sixth round: why interrupts are late
+
+On a second set of machines, with profile replay off, 7836b62 had a p50 of 132 ms, a p99 of 571, and about 1,000 late interrupts in 250,000. We had
+put such lateness down to full machines and long routes. This time each late interrupt logged its route, each node logged when a timer of its loop ran
+late, and a real-time thread on each machine sampled the scheduler's figures for every thread of the nodes.
+
+- **The routes were not the cause.** In nearly every case of a thread that survived, the head's own loop had stalled for 150 to 500 ms. No machine as a whole had stopped.
+- **Every long stall that we looked at lay inside a collection of that node,** on a machine with a hot object or a share of a lost machine's work. A cycle
+  took about 170 ms of CPU for 57 MB of live data. The tunnel leaves the nodes about 0.7 of a core, the collector's two threads took 0.3 of it, and the carrier got 8 ms
+  in each 100 where it needed 20.
+- In the second after an eviction the compilers took a tenth of a core on the average machine.
+
+Four settings ran side by side, each on 25 machines, for 180 s that had four machines' pauses. The hot objects were not spread evenly over the four, so small differences mean nothing.
+
+| a node's collector | stalls over 100 ms | over 180 ms | machine's CPU for a packet | kept |
+| --- | --- | --- | --- | --- |
+| Shenandoah, two threads | 156 | 26 | 308 to 329 µs | |
+| Shenandoah, one thread, at the lower priority | 67 | 8 | 297 to 333 µs | yes, on crowded machines |
+| G1, one thread, 96 MB young | 130 | 23 | 289 to 304 µs | no: pauses of 61 ms at the median and 284 at p99 |
+| Serial, 120 MB young | 50 | 4 | 287 to 313 µs | no: pauses of 67 and 354 ms, up to 637, which grow with the heap |
+
+The kernel's scheduler gives nothing. Each of these ran for 25 s on all machines, against a p50 of 97 to 112 ms before and between them:
+
+| change | p50, ms |
+| --- | --- |
+| slices of 0.1 ms for the log's threads, so that they pre-empt when they wake | 105 to 107 |
+| and 0.3 ms for the carriers | 112 to 124 |
+| the log's threads at nice -12, which needs root | 105 to 117 |
+| and the carriers at -10 | 100 to 108 |
+
+Our guess had been that the log's threads, which wait 6 ms for a core for each 1 ms that they run, were the place to gain. A thread that runs sooner makes smaller batches,
+and the machine is no less full. Not tried: moving a hot machine's other shards away, which needs the nodes' load in the planner.

@@ -88,6 +88,11 @@ array or collection that only a local variable leads to gets no hooks (`PrivateL
 What is left is the fence at stores into fields' arrays and collections, and about 0.4 µs for each new object that is attached to a claimed state.
 Moving that fence to the claimer, as for a class's first claim, would stop every thread at nearly every save.
 
+A profile of attaching 640,000 parts puts two thirds of the time in the weak table itself: misses on its slots, sweeping it, and the collector's
+handling of the references. Leaving out the arrays inside the JDK's collections would spare about a fifth of the claims, and was not built. In the matrix
+product one look-up costs about 16 ns for each inner loop of 29 ns. Dijkstra also paid a task's signal check at each step of its private queue and
+random generator. Without it the ratio on a node was 0.94 to 1.20 in four runs, against 1.16 in one before, so the load hid any gain.
+
 `bin/bench-operations static-graph`, one run on a quiet 32-core machine, in calls a second:
 
 | Each call changes its list, and | First 3 s, with building the graph | Warm |

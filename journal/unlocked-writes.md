@@ -74,8 +74,8 @@ Jackson's buffer pool and connection pools are concurrent queues too. A queue th
 
 `HoldersTasksTest` has 17 ways for a stranger's work to arrive, and 10 for the hold's own.
 
-Leaving libraries out was wrong. Eleven more ways (`LibrariesTasksTest`) each lost the stranger's write: Guava's `takeUninterruptibly`, a library's
-ring buffer and its worker, a publisher's consumer, walking a queue and removing afterwards, and a `join` that helped with a stranger's stream. We had guessed that a
+Leaving libraries out was wrong. Twelve more ways (`LibrariesTasksTest`) each lost the stranger's write: Guava's `takeUninterruptibly`, a library's
+ring buffer and its worker, a publisher's consumer, a line from a socket, walking a queue and removing afterwards, and a `join` that helped with a stranger's stream. We had guessed that a
 `join` helps only with its own subtasks, but it runs whatever the thief of one has queued. Two of the fixes turn the default round, so that
 they need no list: a library's task, and whatever runs inside a fork/join wait, is outside the hold unless it shows that it is the hold's.
 A library's queue now counts unless its class is named as a pool or a cache; Guava's cache polls one on most reads.

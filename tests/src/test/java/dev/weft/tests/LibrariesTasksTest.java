@@ -2,6 +2,7 @@ package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,12 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import io.opentelemetry.common.ComponentLoader;
 import io.opentelemetry.context.Context;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -59,6 +66,7 @@ class LibrariesTasksTest {
         RECEIVED_FROM_A_LIBRARY,
         A_LIBRARYS_WORKER,
         A_PUBLISHERS_CONSUMER,
+        A_LINE_FROM_A_SOCKET,
         BY_AN_ITERATOR,
         BY_A_MAPS_ENTRIES,
         BY_REMOVE_IF,
@@ -74,6 +82,7 @@ class LibrariesTasksTest {
         A_LIBRARYS_WRAPPER,
         A_SEQUENTIAL_EXECUTOR,
         AFTER_USING_A_CACHE,
+        AFTER_READING_A_TEXT,
         AFTER_A_JOIN,
         AFTER_A_WALK_OVER_THE_STATE,
         A_SCHEDULED_TASK,
@@ -231,6 +240,15 @@ class LibrariesTasksTest {
                 }
                 consumed.get();
             }
+            case A_LINE_FROM_A_SOCKET -> {
+                try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                        Socket sender = new Socket(server.getInetAddress(), server.getLocalPort());
+                        Socket feed = server.accept()) {
+                    var lines = new BufferedReader(new InputStreamReader(feed.getInputStream(), UTF_8));
+                    sender.getOutputStream().write("asked\n".getBytes(UTF_8));
+                    POOL.submit(() -> desk.add(lines.readLine())).get();
+                }
+            }
             case A_JOIN_HELPS_A_STREAM, A_GET_HELPS_A_STREAM -> {
                 try (ForkJoinPool pool = new ForkJoinPool(2)) {
                     pool.submit(() -> forkAndWait(room, way)).get();
@@ -296,6 +314,10 @@ class LibrariesTasksTest {
                             return desk.add(cache.getIfPresent(9));
                         })
                         .get();
+            }
+            case AFTER_READING_A_TEXT -> {
+                var lines = new BufferedReader(new StringReader("own"));
+                POOL.submit(() -> desk.add(lines.readLine())).get();
             }
             case AFTER_A_JOIN -> {
                 try (ForkJoinPool pool = new ForkJoinPool(2)) {

@@ -11,11 +11,13 @@ import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.io.Closeable;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,10 @@ public final class Workers {
 
     /** Set before the first such queue can reach another thread. */
     private static boolean anyOwnQueue;
+
+    private static final Pattern CONNECTION = Pattern.compile("Socket|Piped|SourceChannel");
+    private static final Pattern WRAPPER = Pattern.compile("java\\.(io|util)\\.|sun\\.nio\\.");
+    private static final int MOST_WRAPPERS = 6;
 
     private Workers() {}
 
@@ -116,7 +122,7 @@ public final class Workers {
     /** A job in a part is no loss, since an undoing puts it back. */
     public static void took(Object job, Object source, boolean isShared) {
         TaskRun run = TaskRun.current();
-        if (!run.mayServe() || !(isShared || isConcurrent(source))) {
+        if (!run.mayServe() || !(isShared || isConcurrent(source) || isConnection(source, MOST_WRAPPERS))) {
             return;
         }
         Long holder = OWN_QUEUES.get(source);
@@ -132,6 +138,19 @@ public final class Workers {
                 || (source instanceof Queue
                         && Fields.of(source.getClass()).stream()
                                 .anyMatch(field -> Modifier.isVolatile(field.getModifiers())));
+    }
+
+    /** Whether it reads from a socket or a pipe, under the JDK's plain wrappers. An HTTP response is no such stream. */
+    private static boolean isConnection(@Nullable Object source, int wrappers) {
+        if (!(source instanceof Closeable) || wrappers < 0) {
+            return false;
+        }
+        String name = source.getClass().getName();
+        return CONNECTION.matcher(name).find()
+                || (WRAPPER.matcher(name).lookingAt()
+                        && Fields.of(source.getClass()).stream()
+                                .filter(field -> !field.getType().isPrimitive())
+                                .anyMatch(field -> isConnection(Fields.read(field, source), wrappers - 1)));
     }
 
     /** A body's parts have no claims until its code has reached something outside it. */

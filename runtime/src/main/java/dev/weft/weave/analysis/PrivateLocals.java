@@ -34,9 +34,9 @@ import java.util.regex.Pattern;
  * passes the object on or assigns the variable, and no jump or exception leads into it from outside.
  */
 public final class PrivateLocals {
-    /** They give nobody a reference to themselves, except in a view that they return. */
-    private static final Pattern CONTAINER = Pattern.compile(
-            "java/util/(ArrayList|LinkedList|ArrayDeque|PriorityQueue|(Linked)?Hash(Map|Set)|Tree(Map|Set)|BitSet|\\w*Random)");
+    /** They take no lock, and give nobody a reference to themselves, except in a view that they return. */
+    private static final Pattern PLAIN_COLLECTION = Pattern.compile(
+            "java/util/(ArrayList|LinkedList|ArrayDeque|PriorityQueue|(Linked)?Hash(Map|Set)|Tree(Map|Set)|BitSet)");
 
     private static final Set<String> KEEP_NO_ARRAY =
             Names.words("fill sort setAll copyOf copyOfRange binarySearch arraycopy");
@@ -61,6 +61,10 @@ public final class PrivateLocals {
         }
     }
 
+    public static boolean isPlainCollection(String type) {
+        return PLAIN_COLLECTION.matcher(type).matches();
+    }
+
     /** Whether the instruction's operand in that slot is a private object. */
     public boolean isPrivate(int instruction, int slot) {
         return instruction < privateUntil.getOrDefault(operands.input(instruction, slot), 0);
@@ -75,7 +79,8 @@ public final class PrivateLocals {
                     case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, NewMultiArrayInstruction _ ->
                         true;
                     case NewObjectInstruction made ->
-                        CONTAINER.matcher(made.className().asInternalName()).matches();
+                        isPlainCollection(made.className().asInternalName())
+                                || made.className().asInternalName().matches("java/util/\\w*Random");
                     case null, default -> false;
                 };
     }

@@ -1,6 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.weave.analysis.JdkEffects;
+import dev.weft.weave.analysis.PrivateLocals;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
@@ -38,14 +39,14 @@ final class SignalSites {
             return;
         }
         switch (site.listing.at(index)) {
-            case InvokeInstruction call -> call(call);
+            case InvokeInstruction call -> call(index, call);
             case FieldInstruction access
             when access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC -> put(access);
             case null, default -> {}
         }
     }
 
-    private void call(InvokeInstruction call) {
+    private void call(int index, InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         if (name.equals(Names.CONSTRUCTOR)
@@ -60,7 +61,11 @@ final class SignalSites {
                 || site.owner.purity.isNative(owner, name)) {
             site.code.aconst_null();
             site.hook("publishing");
-        } else if (!isStatic && (output || (isContainer(owner) && JdkEffects.changesReceiver(name)))) {
+        } else if (!isStatic
+                && (output
+                        || (isContainer(owner)
+                                && JdkEffects.changesReceiver(name)
+                                && !site.locals.isPrivate(index, 0)))) {
             int[] slots = site.storeArguments(call.typeSymbol());
             site.code.dup();
             site.hook("publishing");
@@ -70,7 +75,10 @@ final class SignalSites {
 
     /** Whether a value of this type may be concurrent. */
     private static boolean isContainer(String type) {
-        return CONCURRENT.matcher(type).matches() || (type.startsWith("java/util/") && JdkEffects.isChangeable(type));
+        return CONCURRENT.matcher(type).matches()
+                || (type.startsWith("java/util/")
+                        && JdkEffects.isChangeable(type)
+                        && !PrivateLocals.isPlainCollection(type));
     }
 
     private void put(FieldInstruction access) {

@@ -34,6 +34,8 @@ final class WorkerSites {
     private static final Set<String> EMPTYING = Names.words("drainTo removeAll clear");
     private static final Set<String> LOOKING =
             Names.words("iterator forEach stream toArray entrySet keySet values removeIf");
+    private static final Pattern READER = Pattern.compile(
+            "java/io/\\w*(Reader|Input|InputStream)|java/nio/channels/[\\w$]*Channel|java/util/Scanner");
     private static final Pattern KEEPS_ITS_OWN = Pattern.compile("(?i)pool|cache|recycle|hikari");
 
     private final WovenMethod site;
@@ -150,6 +152,7 @@ final class WorkerSites {
         boolean isBulk = LOOKING.contains(name) || EMPTYING.contains(name);
         return receivesRequest(call)
                 || (locks()
+                        && !READER.matcher(call.owner().asInternalName()).matches()
                         && (!isBulk || site.listing.at(site.operands.producer(index, 0)) instanceof FieldInstruction));
     }
 
@@ -227,6 +230,9 @@ final class WorkerSites {
         }
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
+        if (READER.matcher(owner).matches()) {
+            return name.matches("read.*|next.*|lines") && isApplications();
+        }
         if (!owner.startsWith("java/util/") || owner.startsWith("java/util/stream/")) {
             return false;
         }

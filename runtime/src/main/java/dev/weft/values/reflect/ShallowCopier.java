@@ -29,7 +29,7 @@ public final class ShallowCopier {
     public void copy(Object from, Object to) {
         // This makes a new object escape. JDK 25's compiler can crash on a read by offset from one that does not
         // (JDK-8379129), and an application's own JVM lacks the option that prevents it.
-        int unused = System.identityHashCode(from);
+        var _ = System.identityHashCode(from);
         for (FieldSlot slot : slots) {
             slot.copy(from, to);
         }

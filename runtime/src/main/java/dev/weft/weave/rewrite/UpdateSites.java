@@ -22,7 +22,7 @@ final class UpdateSites {
 
     private static final String HELPING = "helping";
     private static final Set<String> MAY_HELP = Names.words("""
-            get join quietlyJoin quietlyJoinUninterruptibly invoke quietlyInvoke invokeAll invokeAllUninterruptibly
+            get join quietlyJoin quietlyJoinUninterruptibly invoke invokeAll invokeAllUninterruptibly
             invokeAny helpQuiesce awaitQuiescence awaitTermination close""");
 
     private record Bracket(String hook, int begun, Label start, Label end, Label handler) {}
@@ -51,10 +51,7 @@ final class UpdateSites {
     private @Nullable String hookFor(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (MAY_HELP.contains(name)
-                && (site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinTask")
-                        || site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/ForkJoinPool")
-                        || owner.matches("java/util/concurrent/(Future|ExecutorService)"))) {
+        if (MAY_HELP.contains(name) && mayBeForkJoin(owner)) {
             return HELPING;
         }
         if (!owner.startsWith("java/util/") || owner.startsWith("java/util/regex/")) {
@@ -73,6 +70,16 @@ final class UpdateSites {
             return call.typeSymbol().parameterCount() < 2 ? "updatingHeap" : null;
         }
         return OF_MAPS.contains(name) && owner.endsWith("Map") ? "updatingEntry" : null;
+    }
+
+    private boolean mayBeForkJoin(String type) {
+        if (type.startsWith("java/") && !type.startsWith("java/util/concurrent/")) {
+            return false; // this spares reading its class file
+        }
+        return type.equals("java/util/concurrent/Future")
+                || type.equals("java/util/concurrent/ExecutorService")
+                || site.owner.hierarchy.isSubtype(type, "java/util/concurrent/ForkJoinTask")
+                || site.owner.hierarchy.isSubtype(type, "java/util/concurrent/ForkJoinPool");
     }
 
     void before(int index) {

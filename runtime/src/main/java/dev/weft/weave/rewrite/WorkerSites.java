@@ -31,6 +31,7 @@ final class WorkerSites {
     private static final Set<String> TAKING = Names.words("""
             take takeFirst takeLast poll pollFirst pollLast pollFirstEntry pollLastEntry peek peekFirst peekLast element
             remove removeFirst removeLast pop drainTo removeAll clear getAndSet exchange""");
+    private static final Set<String> RECEIVING = Names.words("take poll relaxedPoll drain");
     private static final Set<String> EMPTYING = Names.words("drainTo removeAll clear");
     private static final Set<String> LOOKING =
             Names.words("iterator forEach stream toArray entrySet keySet values removeIf");
@@ -184,11 +185,11 @@ final class WorkerSites {
     private boolean receivesRequest(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        return owner.matches("java/(net|nio/channels)/\\w*(Socket|Channel)")
-                ? name.matches("accept|receive")
-                : name.matches("take|poll|relaxedPoll|drain|receive\\w*")
+        return ((name.equals("accept") || name.equals("receive"))
+                        && owner.matches("java/(net|nio/channels)/\\w*(Socket|Channel)"))
+                || ((RECEIVING.contains(name) || name.startsWith("receive"))
                         && site.owner.hierarchy.isWoven(owner)
-                        && !Homes.isApplications(owner);
+                        && !Homes.isApplications(owner));
     }
 
     /** Whether it makes a lambda, and does not just give it to a method of the JDK's that calls it at once. */

@@ -127,6 +127,7 @@ class LibrariesTasksTest {
             }
         }
 
+        @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // the map is concurrent
         void serveEntries(Desk desk) {
             for (var entry : pending.entrySet()) {
                 desk.add(entry.getValue());
@@ -152,6 +153,7 @@ class LibrariesTasksTest {
             return log.add(entry);
         }
 
+        @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // the map is concurrent
         void serveInbox() {
             for (String entry : inbox.keySet()) {
                 add(entry);

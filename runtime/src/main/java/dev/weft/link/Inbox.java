@@ -70,6 +70,7 @@ final class Inbox {
 
     private void deliver(byte[] bytes, int from, int length) {
         In stream = new In(bytes, from, length);
+        In message = new In(bytes);
         int next = from;
         int missing = 0;
         boolean held = false;
@@ -79,7 +80,7 @@ final class Inbox {
                 missing = size - stream.remaining();
                 break;
             }
-            In message = new In(bytes, stream.skip(size), size);
+            message.reset(bytes, stream.skip(size), size);
             if (!sink.offer(lane, message.varint(), message)) {
                 held = true;
                 break;

@@ -23,6 +23,7 @@ final class Outbox {
     private long acked;
     private long sent;
     private long end;
+    private long endAtLastTrim;
 
     void add(long epoch, Writable message) {
         write(epoch, message, 0);
@@ -94,8 +95,12 @@ final class Outbox {
         sent = acked;
     }
 
-    /** Gives back memory, for a link that has gone quiet. */
-    void trim() {
-        spare = null;
+    /** Gives back memory, unless a message has been added since the last call. Returns whether it still has some. */
+    boolean trim() {
+        if (end == endAtLastTrim) {
+            spare = null;
+        }
+        endAtLastTrim = end;
+        return spare != null;
     }
 }

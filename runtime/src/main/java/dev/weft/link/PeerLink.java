@@ -219,10 +219,11 @@ final class PeerLink implements Inbox.Sink {
         }
         if (!isWaiting()) {
             heard();
+            boolean keepsMemory = false;
             for (Outbox outbox : outboxes) {
-                outbox.trim();
+                keepsMemory |= outbox.trim();
             }
-            return false;
+            return keepsMemory;
         }
         switch (watch) {
             case HEARD -> {

@@ -2,6 +2,7 @@ package dev.weft.net;
 
 import dev.weft.loop.CarrierLoop;
 import dev.weft.loop.Loop;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -245,7 +246,7 @@ final class NettyConnection implements Network.Connection, TcpSocket.Listener, B
     private void deliver() {
         In in = Objects.requireNonNull(input);
         while (state == State.UP && in.remaining() >= Integer.BYTES) {
-            int length = new In(in.array(), in.position(), Integer.BYTES).i32();
+            int length = Bytes.i32(in.array(), in.position());
             if (length < 0 || length > MAX_FRAME_BYTES) {
                 broke("the other end sent a frame of " + length + " bytes");
             } else if (in.remaining() - Integer.BYTES < length) {

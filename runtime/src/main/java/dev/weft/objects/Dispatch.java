@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.model.Ref;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
@@ -74,16 +75,17 @@ public final class Dispatch {
     }
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
-        return result(target, operation, threads.call(target.ref, messages.request(operation, arguments)));
+        Ref ref = target.ref; // a parked thread then keeps no handle alive
+        return result(ref, operation, threads.call(ref, messages.request(operation, arguments)));
     }
 
-    private @Nullable Object result(Identity target, Operation operation, byte[] reply) throws Throwable {
+    private @Nullable Object result(Ref target, Operation operation, byte[] reply) throws Throwable {
         if (Messages.isThrown(reply)) {
             throw messages.thrownBy(operation, reply);
         }
         if (Messages.isNoSuchOperation(reply)) {
-            throw new RefusedError("The node that owns " + target.ref + " has a version of its class without "
-                    + operation + ". Run the same version of the class on both sides.");
+            throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
+                    + ". Run the same version of the class on both sides.");
         }
         return messages.value(reply);
     }

@@ -98,6 +98,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public @Nullable In view(int shard, Ref ref) {
+        return served(shard).copy().view(ref);
+    }
+
+    @Override
     public long write(int shard, Ref ref, byte @Nullable [] value) {
         Replica replica = served(shard);
         replica.copy().write(replica.stamp() + 1, ref, value, change);

@@ -2,6 +2,7 @@ package dev.weft.replication;
 
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Patch;
+import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ public interface Shards {
 
     /** A copy of the newest value written, saved or not. */
     byte @Nullable [] read(int shard, Ref ref);
+
+    /** As {@link #read}, but perhaps without a copy. It is valid until any value is read or written. */
+    default @Nullable In view(int shard, Ref ref) {
+        byte[] value = read(shard, ref);
+        return value == null ? null : new In(value);
+    }
 
     /**
      * Sets the value, or with null deletes it, and returns the record's stamp. Records are saved in stamp order.

@@ -2,6 +2,7 @@ package dev.weft.store;
 
 import dev.weft.model.Ref;
 import dev.weft.store.table.Change;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,10 @@ public interface Store {
 
         /** A copy of the value. */
         byte @Nullable [] read(Ref ref);
+
+        /** The value, without a copy. It is valid until any value of the store is read or written. */
+        @Nullable
+        In view(Ref ref);
 
         List<Ref> refs(byte[] prefix);
 

@@ -156,6 +156,7 @@ final class LoneNode implements AutoCloseable {
             case "serves" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
+            case "view" -> stored == null ? null : new In(stored);
             case "write", "patch" -> {
                 byte[] given = (byte[]) arguments[2];
                 stored = name.equals("patch") ? Patch.apply(Objects.requireNonNull(stored), given) : given;

@@ -268,6 +268,13 @@ public final class LogStore implements Store, Closeable {
         }
 
         @Override
+        public @Nullable In view(Ref ref) {
+            lookahead.fetch();
+            Cursor cursor = state.table.cursor.seek(ref);
+            return cursor.found() ? cursor.viewOfValue() : null;
+        }
+
+        @Override
         public List<Ref> refs(byte[] prefix) {
             return state.table.refs(prefix);
         }

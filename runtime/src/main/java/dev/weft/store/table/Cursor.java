@@ -111,6 +111,11 @@ public final class Cursor implements Delta.Follower {
                 : Arrays.copyOfRange(cell.array(), valueOffset, valueOffset + valueLength);
     }
 
+    /** Valid until the cursor moves. */
+    public In viewOfValue() {
+        return CellHeap.isLarge(address) ? new In(copyOfValue()) : new In(cell.array(), valueOffset, valueLength);
+    }
+
     /** Part of the stored format. It catches copies that have drifted apart, at a cost that does not grow with the value. */
     int check() {
         int length = Math.min(valueLength, CHECKED_BYTES);

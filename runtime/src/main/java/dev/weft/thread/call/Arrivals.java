@@ -13,7 +13,7 @@ public final class Arrivals {
     private final ThreadSegments segments;
     private final HeadMoves heads;
     private final LargeTransfers transfers;
-    private final IncomingCalls incoming;
+    private final Runnable visit;
 
     public Arrivals(
             LocalMember local,
@@ -25,7 +25,7 @@ public final class Arrivals {
         this.segments = segments;
         this.heads = heads;
         this.transfers = transfers;
-        this.incoming = incoming;
+        this.visit = incoming::visit;
     }
 
     public void returned(long from, Return message) {
@@ -54,7 +54,7 @@ public final class Arrivals {
         segment.receive(from, call);
         local.willUse(call.ref());
 
-        Thread fresh = segment.thread() == null ? segments.newThread(segment, () -> incoming.visit(segment)) : null;
+        Thread fresh = segment.thread() == null ? segments.newThread(segment, visit) : null;
         heads.arrive(segment, call.baggage(), false);
         if (fresh != null) {
             fresh.start();

@@ -71,7 +71,8 @@ public final class IncomingCalls {
     }
 
     /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
-    void visit(ThreadSegment segment) {
+    void visit() {
+        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
         try {
             while (serve(segment)) {
                 segment.await(() -> segment.calls.incoming() != null);

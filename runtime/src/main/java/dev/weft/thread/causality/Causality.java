@@ -251,14 +251,12 @@ public final class Causality {
     /** Whether the object's state has no version that may be void, and its next will have none. */
     public boolean restsOnSavedRecords(ResidentObject resident) {
         History history = resident.history();
-        return history != null
-                && history.versions().isEmpty()
-                && !resident.deps().any(saveTracker.unsaved);
+        return history != null && !history.hasVersions() && !resident.deps().any(saveTracker.unsaved);
     }
 
     /** The object reflects this record from now on. */
     public void saw(ResidentObject resident, long stamp) {
-        resident.dependOn(Deps.of(resident.shard, stamp));
+        resident.setDeps(resident.deps().with(resident.shard, stamp));
     }
 
     /** This node has written a record of the object. */

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Stored as the state, then each version's dependencies and patch, oldest first, then the length of those in four
  * bytes.
  *
+ * @param versionBytes the length of the versions' stored forms. A hot object has too many to add up at each write.
  * @param recorded stands for the dependencies of all the versions
  * @param storedBytes the length of the stored value, which begins with this state and ends with these versions, perhaps
  *     with older ones in between. It is 0 once versions have been undone, since the stored value still has them.
  */
-public record History(byte[] state, List<Version> versions, Deps recorded, int storedBytes) {
+@SuppressWarnings("ArrayRecordComponent") // never compared
+public record History(byte[] state, Version[] versions, int versionBytes, Deps recorded, int storedBytes) {
     /**
      * One write.
      *
@@ -51,39 +53,50 @@ public record History(byte[] state, List<Version> versions, Deps recorded, int s
     }
 
     private static final Scratch SCRATCH = new Scratch();
+    private static final Version[] NO_VERSIONS = {};
 
     public static History of(byte[] state) {
-        return new History(state, List.of(), Deps.NONE, state.length + Integer.BYTES);
+        return new History(state, NO_VERSIONS, 0, Deps.NONE, state.length + Integer.BYTES);
     }
 
     /** Keeps only the versions that may be void. */
     public static History decode(byte[] stored, Deps.Filter unsaved) {
-        int trailer = Bytes.i32(stored, stored.length - Integer.BYTES);
-        int length = stored.length - Integer.BYTES - trailer;
-        List<Version> versions = List.of();
+        return decode(new In(stored), unsaved);
+    }
+
+    /** The history shares no bytes with the stored value. */
+    public static History decode(In value, Deps.Filter unsaved) {
+        byte[] stored = value.array();
+        int storedBytes = value.remaining();
+        int trailer = Bytes.i32(stored, value.position() + storedBytes - Integer.BYTES);
+        byte[] state = value.raw(storedBytes - Integer.BYTES - trailer);
+        List<Version> versions = new ArrayList<>();
         Deps recorded = Deps.NONE;
-        for (In in = new In(stored, length, trailer); in.remaining() > 0; ) {
+        for (In in = new In(stored, value.position(), trailer); in.remaining() > 0; ) {
             int start = in.position();
             Deps added = Deps.readStored(in).filter(unsaved);
             in.skip(in.count());
             if (!added.isEmpty() || !versions.isEmpty()) {
-                versions = versions.isEmpty() ? new ArrayList<>(2) : versions;
                 versions.add(new Version(added, Arrays.copyOfRange(stored, start, in.position())));
                 recorded = recorded.union(added);
             }
         }
-        return new History(Arrays.copyOf(stored, length), versions, recorded, stored.length);
+        Version[] open = versions.toArray(NO_VERSIONS);
+        return new History(state, open, bytesOf(open, open.length), recorded, storedBytes);
+    }
+
+    public boolean hasVersions() {
+        return versions.length > 0;
     }
 
     public byte[] encode() {
-        int trailer = bytesOf(versions);
-        byte[] stored = Arrays.copyOf(state, state.length + trailer + Integer.BYTES);
+        byte[] stored = Arrays.copyOf(state, state.length + versionBytes + Integer.BYTES);
         int at = state.length;
         for (Version version : versions) {
             System.arraycopy(version.stored, 0, stored, at, version.stored.length);
             at += version.stored.length;
         }
-        Bytes.setI32(stored, at, trailer);
+        Bytes.setI32(stored, at, versionBytes);
         return stored;
     }
 
@@ -95,56 +108,53 @@ public record History(byte[] state, List<Version> versions, Deps recorded, int s
         if (stored.storedBytes == 0 || !Patch.lineUp(stored.state, state)) {
             return null;
         }
-        int trailer = storedBytes - state.length - Integer.BYTES;
         Patch patch = new Patch(storedBytes);
         patch.changeInPlace(stored.state, state);
-        if (!versions.isEmpty()) {
-            byte[] newest = versions.getLast().stored;
-            int kept = trailer - newest.length;
+        if (hasVersions()) {
+            byte[] newest = versions[versions.length - 1].stored;
+            int kept = versionBytes - newest.length;
             patch.keep(stored.storedBytes - Integer.BYTES - kept, kept);
             patch.add(newest, 0, newest.length);
         }
-        patch.addI32(trailer);
+        patch.addI32(versionBytes);
         return patch.finish();
     }
 
     /** The history after one more write. Versions that can no longer be void are left out. */
     public History then(byte[] next, Deps deps, Deps.Filter unsaved) {
         int first = 0;
-        while (first < versions.size() && !versions.get(first).added.any(unsaved)) {
+        while (first < versions.length && !versions[first].added.any(unsaved)) {
             first++;
         }
-        int kept = versions.size() - first;
+        int kept = versions.length - first;
         if (kept == 0 && deps.isEmpty()) {
             return of(next);
         }
         Version newest = Version.of(kept == 0 ? deps : deps.beyond(recorded), Patch.between(next, state));
-        List<Version> all = kept == 0 ? List.of(newest) : new ArrayList<>(kept + 1);
-        if (kept > 0) {
-            all.addAll(versions.subList(first, versions.size()));
-            all.add(newest);
-        }
-        return new History(next, all, deps, next.length + bytesOf(all) + Integer.BYTES);
+        Version[] all = Arrays.copyOfRange(versions, first, versions.length + 1);
+        all[kept] = newest;
+        int bytes = versionBytes - bytesOf(versions, first) + newest.stored.length;
+        return new History(next, all, bytes, deps, next.length + bytes + Integer.BYTES);
     }
 
     /** The history up to the first version that depends on a lost record. */
     public History without(Deps.Filter lost) {
         int firstVoid = 0;
         Deps kept = Deps.NONE;
-        for (; firstVoid < versions.size() && !versions.get(firstVoid).added.any(lost); firstVoid++) {
-            kept = kept.union(versions.get(firstVoid).added);
+        for (; firstVoid < versions.length && !versions[firstVoid].added.any(lost); firstVoid++) {
+            kept = kept.union(versions[firstVoid].added);
         }
         byte[] earlier = state;
-        for (int i = versions.size() - 1; i >= firstVoid; i--) {
-            earlier = Patch.apply(earlier, versions.get(i).undo());
+        for (int i = versions.length - 1; i >= firstVoid; i--) {
+            earlier = Patch.apply(earlier, versions[i].undo());
         }
-        return new History(earlier, List.copyOf(versions.subList(0, firstVoid)), kept, 0);
+        return new History(earlier, Arrays.copyOf(versions, firstVoid), bytesOf(versions, firstVoid), kept, 0);
     }
 
-    private static int bytesOf(List<Version> versions) {
+    private static int bytesOf(Version[] versions, int count) {
         int bytes = 0;
-        for (int i = 0; i < versions.size(); i++) {
-            bytes += versions.get(i).stored.length;
+        for (int i = 0; i < count; i++) {
+            bytes += versions[i].stored.length;
         }
         return bytes;
     }

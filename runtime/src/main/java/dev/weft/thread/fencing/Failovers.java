@@ -5,7 +5,6 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.ResidentObject;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -31,7 +30,7 @@ public final class Failovers {
                         .allMatch(shard -> before.generation(shard) == now.generation(shard))) {
             return;
         }
-        for (ResidentObject resident : List.copyOf(residents.all())) {
+        for (ResidentObject resident : residents.all()) {
             if (before.generation(resident.shard) == now.generation(resident.shard)) {
                 continue;
             }

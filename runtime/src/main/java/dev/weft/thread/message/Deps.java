@@ -120,39 +120,59 @@ public final class Deps implements Writable {
         return index == size ? Long.MAX_VALUE : pairs[2 * index];
     }
 
+    /** Gives one of the two sets if it stands for the other. */
     public Deps union(Deps other) {
-        if (other == this || other.size == 0 || covers(other)) {
+        if (other == this || other.size == 0) {
             return this;
         }
-        if (size == 0 || other.covers(this)) {
+        if (size == 0) {
             return other;
         }
-        long[] merged = new long[2 * (size + other.size)];
-        int length = 0;
-        for (int i = 0, j = 0; i < size || j < other.size; length += 2) {
+        int count = 0;
+        boolean needsMine = false;
+        boolean needsTheirs = false;
+        for (int i = 0, j = 0; i < size || j < other.size; count++) {
+            long myKey = key(i);
+            long theirKey = other.key(j);
+            long mine = myKey <= theirKey ? stamp(i++) : -1;
+            long theirs = theirKey <= myKey ? other.stamp(j++) : -1;
+            needsMine |= mine > theirs;
+            needsTheirs |= theirs > mine;
+        }
+        return !needsTheirs ? this : !needsMine ? other : merge(other, count);
+    }
+
+    private Deps merge(Deps other, int count) {
+        long[] merged = new long[2 * count];
+        for (int i = 0, j = 0, at = 0; at < merged.length; at += 2) {
             long mine = key(i);
             long theirs = other.key(j);
-            merged[length] = Math.min(mine, theirs);
-            merged[length + 1] = Math.max(mine <= theirs ? stamp(i++) : 0, theirs <= mine ? other.stamp(j++) : 0);
+            merged[at] = Math.min(mine, theirs);
+            merged[at + 1] = Math.max(mine <= theirs ? stamp(i++) : 0, theirs <= mine ? other.stamp(j++) : 0);
         }
-        Deps union = new Deps(merged, length / 2);
+        Deps union = new Deps(merged, count);
         union.checkedAt = checkedAt == other.checkedAt ? checkedAt : 0;
         return union;
     }
 
-    private boolean covers(Deps other) {
-        if (size < other.size) {
-            return false;
+    /** The union with that one record. */
+    public Deps with(int shard, long stamp) {
+        long key = key(shard, Stamp.term(stamp));
+        int index = 0;
+        while (key(index) < key) {
+            index++;
         }
-        for (int i = 0, j = 0; j < other.size; j++) {
-            while (key(i) < other.key(j)) {
-                i++;
-            }
-            if (key(i) != other.key(j) || stamp(i) < other.stamp(j)) {
-                return false;
-            }
+        boolean replaces = key(index) == key;
+        if (replaces && stamp(index) >= stamp) {
+            return this;
         }
-        return true;
+        int count = replaces ? size : size + 1;
+        int after = count - index - 1;
+        long[] all = Arrays.copyOf(pairs, 2 * count);
+        System.arraycopy(pairs, 2 * (size - after), all, 2 * index + 2, 2 * after);
+        all[2 * index] = key;
+        all[2 * index + 1] = stamp;
+        return new Deps(all, count);
     }
 
     /** Without the entry for that shard and term. */

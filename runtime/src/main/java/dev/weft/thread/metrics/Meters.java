@@ -187,7 +187,7 @@ public final class Meters {
             case THREADS_FAILED -> failed;
             case INTERRUPTS -> interrupts;
             case THREADS_PRESENT -> segments.size();
-            case OBJECTS_IN_HEAP -> residents.all().size();
+            case OBJECTS_IN_HEAP -> residents.count();
             case UNRELEASED_SAVES -> savesWithHolder;
             case TIMERS_FIRED -> timers.get().fired();
             case TIMER_FAILURES -> timers.get().failed();

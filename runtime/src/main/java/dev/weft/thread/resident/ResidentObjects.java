@@ -2,6 +2,7 @@ package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.causality.SaveTracker;
@@ -9,11 +10,10 @@ import dev.weft.thread.change.History;
 import dev.weft.thread.state.IdleObjects;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,17 @@ public final class ResidentObjects {
     private final SaveTracker saveTracker;
     private final Causality causality;
     private final Consumer<ResidentObject> giveBack;
-    private final Map<Ref, ResidentObject> table = new HashMap<>();
+    private final HashedTable<Ref, ResidentObject> table = new HashedTable<>() {
+        @Override
+        protected long hash(Ref ref) {
+            return ref.hash();
+        }
+
+        @Override
+        protected Ref keyOf(ResidentObject resident) {
+            return resident.ref;
+        }
+    };
 
     /** How many objects of each shard the table has. A call to another node then needs no look in it. */
     private int[] counts = {};
@@ -64,19 +74,24 @@ public final class ResidentObjects {
         return shard < counts.length && counts[shard] > 0 ? table.get(ref) : null;
     }
 
+    public int count() {
+        return table.size();
+    }
+
+    /** A copy. */
     public Collection<ResidentObject> all() {
         return table.values();
     }
 
     public ResidentObject open(Ref ref, int shard) {
-        byte[] stored = local.shards().read(shard, ref);
+        In stored = local.shards().view(shard, ref);
         History history = stored == null ? null : History.decode(stored, saveTracker.unsaved);
         ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), history);
         causality.opened(resident);
         if (shard >= counts.length) {
             counts = Arrays.copyOf(counts, local.view().shards().count());
         }
-        table.put(ref, resident);
+        table.put(resident);
         counts[shard]++;
         return resident;
     }
@@ -194,7 +209,7 @@ public final class ResidentObjects {
     }
 
     private boolean remove(ResidentObject resident) {
-        boolean removed = table.remove(resident.ref, resident);
+        boolean removed = table.remove(resident);
         counts[resident.shard] -= removed ? 1 : 0;
         return removed;
     }

@@ -287,7 +287,7 @@ public final class Saves {
         }
 
         private byte[] encode(History history) {
-            return stored != null && history.versions().isEmpty() ? stored : history.encode();
+            return stored != null && !history.hasVersions() ? stored : history.encode();
         }
     }
 

@@ -2,15 +2,14 @@ package dev.weft.thread.state;
 
 import dev.weft.loop.VirtualThreads;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.jvm.ThreadMap;
 import dev.weft.thread.message.CallChain;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +19,26 @@ public final class ThreadSegments {
     /** The application's own threads. The runtime's are found through their scheduler, which costs a call nothing. */
     private static final ThreadMap<ThreadSegment> ORDINARY = new ThreadMap<>();
 
+    private static final class Table extends HashedTable<ThreadId, ThreadSegment> {
+        @Override
+        protected long hash(ThreadId id) {
+            return HashCommon.murmurHash3(id.origin()) + id.number();
+        }
+
+        @Override
+        protected ThreadId keyOf(ThreadSegment segment) {
+            return segment.id;
+        }
+    }
+
     private final LocalMember local;
     private final Upcalls upcalls;
     private final BiFunction<ThreadSegment, Runnable, Thread> javaThreads;
 
     /** Those whose origin this member is. */
-    private final Map<ThreadId, ThreadSegment> own = new HashMap<>();
+    private final Table own = new Table();
 
-    private final Map<ThreadId, ThreadSegment> visitors = new HashMap<>();
+    private final Table visitors = new Table();
 
     /** @param javaThreads makes a Java thread that runs as the segment, and does not start it */
     public ThreadSegments(LocalMember local, Upcalls upcalls, BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
@@ -48,7 +59,7 @@ public final class ThreadSegments {
 
     public ThreadSegment create(ThreadId id, CallChain callChain) {
         ThreadSegment segment = new ThreadSegment(local, upcalls, id, callChain);
-        tableOf(id).put(id, segment);
+        tableOf(id).put(segment);
         upcalls.created(segment);
         return segment;
     }
@@ -64,25 +75,25 @@ public final class ThreadSegments {
         return tableOf(id).get(id);
     }
 
-    private Map<ThreadId, ThreadSegment> tableOf(ThreadId id) {
+    private Table tableOf(ThreadId id) {
         return id.origin() == local.self ? own : visitors;
     }
 
     /** A copy. */
     public Collection<ThreadSegment> values() {
-        List<ThreadSegment> all = new ArrayList<>(own.values());
+        List<ThreadSegment> all = own.values();
         all.addAll(visitors.values());
         return all;
     }
 
-    /** The threads that began here. */
+    /** The threads that began here, as a copy. */
     public Collection<ThreadSegment> own() {
         return own.values();
     }
 
     /** Forgets the segment, unless a newer one of the same thread has taken its place. */
     public void remove(ThreadSegment segment) {
-        tableOf(segment.id).remove(segment.id, segment);
+        tableOf(segment.id).remove(segment);
     }
 
     public int size() {
@@ -90,7 +101,7 @@ public final class ThreadSegments {
     }
 
     public boolean isEmpty() {
-        return own.isEmpty() && visitors.isEmpty();
+        return size() == 0;
     }
 
     /**

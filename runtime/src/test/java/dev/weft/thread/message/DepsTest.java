@@ -77,7 +77,8 @@ class DepsTest {
             int shard = random.nextInt(4);
             int term = 1 + random.nextInt(3);
             long index = random.nextLong(1, 6);
-            deps = deps.union(Deps.of(shard, Stamp.of(term, index)));
+            long stamp = Stamp.of(term, index);
+            deps = random.nextBoolean() ? deps.with(shard, stamp) : deps.union(Deps.of(shard, stamp));
             model.merge(10L * shard + term, index, Math::max);
         }
         return deps;

@@ -2,6 +2,7 @@ package dev.weft.sim.cluster;
 
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
+import dev.weft.wire.In;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,11 @@ public final class WatchedShards implements Shards {
     @Override
     public byte @Nullable [] read(int shard, Ref ref) {
         return shards.read(shard, ref);
+    }
+
+    @Override
+    public @Nullable In view(int shard, Ref ref) {
+        return shards.view(shard, ref);
     }
 
     @Override

@@ -58,6 +58,32 @@ that were made beside it, the nodes took 1.43 cores against 1.32 at d506138, wit
 to 1.19, and the collector from 0.09 to 0.13. A plan still allocates about 45 KB besides stacks, against a goal of 15, and no one
 source has over an eighth of that.
 
+## A second pass: allocation and look-ups
+
+A profile of 8 nodes at `peak`, on 8 cores of a busy AMD guest, was as flat as the first. The collector had 13% of the nodes, and
+thawing stacks that it had seen about 4%. A plan allocated 48 KB besides stacks, and a node kept about 800,000 objects alive.
+
+These changes took the nodes from 2.55 to 2.51 cores together, in one pair of clusters side by side (4 nodes, 3,200 plans/s). That is
+within the method's noise. None was timed alone, so their shares of that profile bound what each gained.
+
+| change | share before |
+| --- | --- |
+| Segments and resident objects are found by a 64-bit hash in one array (`HashedTable`) | 1.9% of CPU; 30,000 live objects |
+| A busy link keeps its spare chunk. It lost it at any tick that found all acknowledged, and grew another from 256 bytes | 2.9% of allocation |
+| An object is decoded from the store's own buffer, and not from a copy | 2.1% of allocation; 7.3% on `plan` |
+| A union of dependencies is sized exactly, and adding one record makes one set and not two | 6.7% of allocation |
+| A history knows the length of its versions, and keeps them in an array | 1.4% of CPU, with its patches |
+| The messages of a fragment share one reader | 1.9% of allocation |
+| A parked call keeps no handle alive, and a visiting thread needs no lambda | 36,000 live objects |
+
+**Wrong guess: that fewer compiled frames under a parked call would pay.** It has 10 to 12. Forcing seven of its methods inline, with
+compiler commands, gave 773 µs a plan on the nodes against 778.
+
+**`notifyAll` with 10,000 waiters is slower than at e66fb7b only while its code is being compiled.** `bench-operations` times five
+rounds, and gave 84 to 155 ms against 56 to 66 in four alternating pairs. From about the fifth round on, both take 25 to 90 ms. In those first
+rounds the compilers have about 70% of the CPU samples. The client's optimising compiler took 4.5 to 5.0 s against 3.2, mostly for a few methods
+that each inline the whole call path.
+
 ## Not built
 
 | idea | why not |

@@ -40,6 +40,17 @@ assigned. An independent reading could not decode names such as `Casualties`, `V
   and both compiled. Reading the diff of the same files since the script's base found them before they were merged.
 - A field changed from a nullable link to a final container. A test that waited for it to be null still compiled, and hung.
 
+## What reviews can check by machine
+
+Scans of the bytecode for unused methods, fields, parameters and messages found little to delete, and the search for duplicated blocks found
+none. Reading found the copies that matter, since each was written differently: of six ways to write a file durably, two forgot the folder.
+Two of a review's finds became tests.
+
+| find | test |
+| --- | --- |
+| A field that was written and never read marked a wait that a change had dropped: a retry's `interrupt()` returned too soon | `ArchitectureTest` fails on such a field |
+| The weaver knows the JDK's readers by name, and took `getThenReset` for one, so a failover could lose its change | `JdkEffectsTest` calls the supposed readers on samples, and looks for a change. It tries only those with simple arguments |
+
 ## What is still awkward
 
 - The classes on the call path have six to eight collaborators, not two or three. A call does touch that many protocols. Grouping them would only add
@@ -51,3 +62,4 @@ assigned. An independent reading could not decode names such as `Casualties`, `V
   Its `paused`, `log` and `unsaved` cannot be one state field: its thread pauses without the lock while a saver changes the other two.
 - In `api`, the package `dev.weft` and its `spi` name each other: the static methods of `Weft` call a backend whose methods return the API's types.
   Breaking that would move public names.
+- Two rules say which classes are the application's own: `Homes` for tasks, and `Hierarchy.isBesideShared` for constants and `check-app`.

@@ -8,7 +8,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps a process's heap near twice its live data, so that hundreds fit on a machine and an idle one collects nothing.
- * Only a process that would spend much of its time collecting gets more. It asks for collections, so it runs only where the JVM's options say that they are concurrent.
+ * Only a process that would spend much of its time collecting gets more. It asks for collections, so it runs
+ * only where the JVM's options say that they are concurrent.
  */
 public final class HeapKeeper {
     private static final long SHORTEST_LOOK_NANOS = 50_000_000;

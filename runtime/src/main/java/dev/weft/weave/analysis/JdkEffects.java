@@ -28,8 +28,8 @@ public final class JdkEffects {
             (stringP|p)ropertyNames|after|before|await|position|limit|remaining|order|slice|duplicate|array|\
             arrayOffset|byteSize|mismatch|wait|notify|notifyAll""");
 
-    /** They end in Value, but write. */
-    private static final Set<String> WRITERS = Names.words("setValue setEmptyValue");
+    /** They are named like readers, but write. */
+    private static final Set<String> WRITERS = Names.words("setValue setEmptyValue getThenReset");
 
     private static final Set<String> READS_THAT_MAY_CHANGE = Names.words("get getOrDefault next previous");
 

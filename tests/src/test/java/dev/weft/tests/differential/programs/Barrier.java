@@ -38,6 +38,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -92,6 +93,7 @@ public final class Barrier {
         final AtomicLong atomic = new AtomicLong();
         final AtomicIntegerArray atomics = new AtomicIntegerArray(1);
         final LongAdder adder = new LongAdder();
+        final LongAccumulator largest = new LongAccumulator(Math::max, 0);
         final StringBuilder builder = new StringBuilder("x");
         final BitSet bits = new BitSet();
         final Date date = new Date(0);
@@ -101,6 +103,7 @@ public final class Barrier {
         Stock() {
             recent.put("a", 1);
             recent.put("b", 2);
+            largest.accumulate(7);
         }
 
         /** It uses up the stock. */
@@ -125,6 +128,7 @@ public final class Barrier {
                 atomic,
                 atomics,
                 adder,
+                largest,
                 builder,
                 bits,
                 date.getTime(),
@@ -204,6 +208,7 @@ public final class Barrier {
         all.put("atomic", s -> s.atomic.getAndIncrement());
         all.put("atomic array", s -> s.atomics.set(0, 3));
         all.put("adder", s -> s.adder.increment());
+        all.put("accumulator", s -> s.largest.getThenReset());
         all.put("builder", s -> s.builder.append('y'));
         all.put("bits", s -> s.bits.flip(3));
         all.put("date", s -> s.date.setTime(5));

@@ -31,7 +31,8 @@ public final class JdkEffects {
     /** They are named like readers, but write. */
     private static final Set<String> WRITERS = Names.words("setValue setEmptyValue getThenReset");
 
-    private static final Set<String> READS_THAT_MAY_CHANGE = Names.words("get getOrDefault next previous");
+    private static final Set<String> READS_THAT_MAY_CHANGE =
+            Names.words("get getOrDefault next previous forEachRemaining");
 
     private static final Pattern ARRAY_READER = Pattern.compile("""
             (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|\

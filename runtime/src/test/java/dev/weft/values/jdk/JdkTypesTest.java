@@ -108,7 +108,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.slf4j.LoggerFactory;
 
 @SuppressWarnings({"JdkObsolete", "JavaUtilDate", "IdentityHashMapUsage", "UnnecessaryStringBuilder"})
-class JdkTypesTest {
+public class JdkTypesTest {
     private final Codecs codecs = new Codecs();
 
     enum Mode {
@@ -247,7 +247,7 @@ class JdkTypesTest {
         assertThat(codecs.read(codecs.bytes(constant, constant))).allMatch(copy -> copy == constant);
     }
 
-    static Stream<Object> collections() {
+    public static Stream<Object> collections() {
         List<String> words = List.of("pear", "fig", "plum", "apple", "lime");
         Map<String, Integer> lengths = words.stream().collect(Collectors.toMap(word -> word, String::length));
         Set<String> keys = ConcurrentHashMap.newKeySet();
@@ -329,7 +329,7 @@ class JdkTypesTest {
                 Collections.checkedSet(new HashSet<>(words), String.class));
     }
 
-    static Stream<Object> printables() {
+    public static Stream<Object> printables() {
         LongAdder adder = new LongAdder();
         adder.add(-7);
         LongAccumulator largest = new LongAccumulator((LongBinaryOperator & Serializable) Math::max, -1);

@@ -90,6 +90,7 @@ public final class Barrier {
         final List<Object> nothing = Collections.emptyList();
         final ArrayDeque<Integer> deque = new ArrayDeque<>(List.of(1));
         final Iterator<Integer> cursor = List.of(1, 2, 3, 4, 5, 6).iterator();
+        final Iterator<Integer> rest = List.of(1, 2).iterator();
         final AtomicLong atomic = new AtomicLong();
         final AtomicIntegerArray atomics = new AtomicIntegerArray(1);
         final LongAdder adder = new LongAdder();
@@ -125,6 +126,7 @@ public final class Barrier {
                 units,
                 deque,
                 cursor.next(),
+                rest.hasNext(),
                 atomic,
                 atomics,
                 adder,
@@ -205,6 +207,7 @@ public final class Barrier {
         all.put("enum set", s -> s.units.add(TimeUnit.HOURS));
         all.put("pop", s -> s.deque.pop());
         all.put("cursor", s -> s.cursor.next());
+        all.put("cursor, in bulk", s -> s.rest.forEachRemaining(_ -> {}));
         all.put("atomic", s -> s.atomic.getAndIncrement());
         all.put("atomic array", s -> s.atomics.set(0, 3));
         all.put("adder", s -> s.adder.increment());

@@ -64,7 +64,8 @@ A profile of 8 nodes at `peak`, on 8 cores of a busy AMD guest, was as flat as t
 thawing stacks that it had seen about 4%. A plan allocated 48 KB besides stacks, and a node kept about 800,000 objects alive.
 
 These changes took the nodes from 2.55 to 2.51 cores together, in one pair of clusters side by side (4 nodes, 3,200 plans/s). That is
-within the method's noise. None was timed alone, so their shares of that profile bound what each gained.
+within the method's noise. On 4 nodes, allocation went from 41 to 40 KB a plan, though the second run had a busier machine and so larger
+sets of dependencies. None was timed alone, so their shares of that profile bound what each gained.
 
 | change | share before |
 | --- | --- |
@@ -82,7 +83,8 @@ compiler commands, gave 773 µs a plan on the nodes against 778.
 **`notifyAll` with 10,000 waiters is slower than at e66fb7b only while its code is being compiled.** `bench-operations` times five
 rounds, and gave 84 to 155 ms against 56 to 66 in four alternating pairs. From about the fifth round on, both take 25 to 90 ms. In those first
 rounds the compilers have about 70% of the CPU samples. The client's optimising compiler took 4.5 to 5.0 s against 3.2, mostly for a few methods
-that each inline the whole call path.
+that each inline the whole call path. Five commands that keep the lock and the steps from being inlined gave 104, 72 and 68 ms
+against 93, 94 and 67, so they were not kept.
 
 ## Not built
 

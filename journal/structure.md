@@ -49,7 +49,7 @@ Two of a review's finds became tests.
 | find | test |
 | --- | --- |
 | A field that was written and never read marked a wait that a change had dropped: a retry's `interrupt()` returned too soon | `ArchitectureTest` fails on such a field |
-| The weaver knows the JDK's readers by name, and took `getThenReset` for one, so a failover could lose its change | `JdkEffectsTest` calls every supposed reader on samples of what state can hold, and compares the saved forms. It also found `Iterator.forEachRemaining`, and `accept` on summary statistics that are typed as consumers. The last stays: a barrier on that call would refuse the callers of lambdas in the state |
+| The weaver knows the JDK's readers by name, and took `getThenReset` for one, so a failover could lose its change | `JdkEffectsTest` calls every supposed reader on samples of what state can hold, and compares the saved forms. It also found `Iterator.forEachRemaining`, and `accept` on summary statistics that are typed as consumers. A plain barrier on that call would refuse the callers of lambdas in the state, so its hook looks at the receiver's class |
 
 ## What is still awkward
 

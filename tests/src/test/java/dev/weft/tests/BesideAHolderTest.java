@@ -43,6 +43,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Formatter;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -671,6 +672,7 @@ class BesideAHolderTest {
 
     @Shared
     static class Buffers {
+        private final IntSummaryStatistics counts = new IntSummaryStatistics();
         private int half;
         private final byte[] bytes = new byte[32];
         private final StringBuilder text = new StringBuilder();
@@ -748,6 +750,10 @@ class BesideAHolderTest {
             }
         }
 
+        void countLater() {
+            var _ = counts.andThen(_ -> {});
+        }
+
         void fillLater() throws Exception {
             try (var file = AsynchronousFileChannel.open(
                     Files.createTempFile("weft", null), StandardOpenOption.READ, StandardOpenOption.DELETE_ON_CLOSE)) {
@@ -789,6 +795,7 @@ class BesideAHolderTest {
         assertThat(left).containsOnly("0 empty");
         Buffers lent = held(Box.fresh(), holders);
         assertThatThrownBy(lent::fillLater).isInstanceOf(RefusedError.class).hasMessageContaining("fills it later");
+        assertThatThrownBy(lent::countLater).isInstanceOf(RefusedError.class).hasMessageContaining("fills it later");
 
         Map<Filler, Buffers> filled = new LinkedHashMap<>();
         for (Filler way : Filler.values()) {

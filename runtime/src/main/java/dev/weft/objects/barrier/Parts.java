@@ -473,7 +473,7 @@ public final class Parts {
         if (claim != null && isCurrent(claim)) {
             throw new RefusedError("A " + target.getClass().getTypeName() + " in the state of " + claim.owner.name
                     + " was given to a class of the JDK that fills it later, so those changes would not be saved. Give it"
-                    + " an array of its own, and copy the result.");
+                    + " one of its own, and copy the result.");
         }
         for (var getter : PartType.of(target).backings) {
             Object backing = getter.apply(target);

@@ -11,6 +11,9 @@ import dev.weft.objects.task.Workers;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
+import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
@@ -139,6 +142,24 @@ public final class BarrierHooks {
     /** Before a method is run on the target by reflection. A woven method has barriers of its own. */
     public static @Nullable Object invoking(@Nullable Object target) {
         return target != null && target.getClass().getClassLoader() == null ? changingByCall(target) : null;
+    }
+
+    /** Before a call on or with a consumer of numbers. Any but the JDK's statistics has barriers of its own. */
+    public static @Nullable Object consuming(@Nullable Object consumer) {
+        return isStatistics(consumer) ? changingByCall(consumer) : null;
+    }
+
+    /** Before a consumer of numbers becomes half of another. */
+    public static void composing(@Nullable Object consumer) {
+        if (isStatistics(consumer)) {
+            lending(consumer);
+        }
+    }
+
+    private static boolean isStatistics(@Nullable Object value) {
+        return value instanceof IntSummaryStatistics
+                || value instanceof LongSummaryStatistics
+                || value instanceof DoubleSummaryStatistics;
     }
 
     /** Before a map's {@code get} or an iterator's {@code next}. */

@@ -34,6 +34,8 @@ public final class JdkEffects {
     private static final Set<String> READS_THAT_MAY_CHANGE =
             Names.words("get getOrDefault next previous forEachRemaining");
 
+    private static final Pattern NUMBER_CONSUMER = Pattern.compile("java/util/function/(Int|Long|Double)Consumer");
+
     private static final Pattern ARRAY_READER = Pattern.compile("""
             (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|\
             toString|deepToString|equals|isEqual|hashCode|stream|spliterator|binarySearch|mismatch|wrap|<init>|\
@@ -85,6 +87,11 @@ public final class JdkEffects {
     /** An iterator moves on, and a map may keep its entries in order of use. */
     public static boolean changesSomeReceivers(String owner, String method) {
         return READS_THAT_MAY_CHANGE.contains(method) && (owner.endsWith("Map") || owner.endsWith("Iterator"));
+    }
+
+    /** Summary statistics are consumers of numbers, so a call on or with such a consumer may change them. */
+    public static boolean mayBeStatistics(String type) {
+        return NUMBER_CONSUMER.matcher(type).matches();
     }
 
     public static boolean changesArgument(String owner, String method, MethodTypeDesc type, int index) {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,10 @@ final class ChangeSites {
     private static final String BY_CALL = "changingByCall";
     private static final String READING = "reading";
     private static final String LENDING = "lending";
+    private static final String COMPOSING = "composing";
+
+    /** These hooks give nothing to pass on after the call. */
+    private static final Set<String> ONLY_BEFORE = Set.of(READING, LENDING, COMPOSING);
 
     /** An operand of a call, -1 being the receiver, and its hook. */
     private record Operand(int index, String hook) {}
@@ -367,7 +372,11 @@ final class ChangeSites {
         if (jdk == null) {
             return operands;
         }
-        if (isInstance && JdkEffects.isChangeable(jdk)) {
+        // A composed consumer would change its two halves later, where no woven call shows it.
+        String consuming = name.equals("andThen") ? COMPOSING : "consuming";
+        if (isInstance && (JdkEffects.mayBeStatistics(jdk) || (name.equals("andThen") && jdk.endsWith("Statistics")))) {
+            operands.add(new Operand(-1, consuming));
+        } else if (isInstance && JdkEffects.isChangeable(jdk)) {
             if (JdkEffects.changesReceiver(name)) {
                 operands.add(new Operand(-1, BY_CALL));
             } else if (JdkEffects.changesSomeReceivers(jdk, name)) {
@@ -381,6 +390,9 @@ final class ChangeSites {
                 operands.add(new Operand(i, BY_CALL));
             } else if (i == 0 && JdkEffects.invokes(jdk, name, type)) {
                 operands.add(new Operand(i, "invoking"));
+            } else if (type.parameterType(i).isClassOrInterface()
+                    && JdkEffects.mayBeStatistics(Names.of(type.parameterType(i)))) {
+                operands.add(new Operand(i, consuming));
             }
         }
         return operands;
@@ -437,7 +449,7 @@ final class ChangeSites {
                 site.code.aload(keyLocal);
             }
             site.hook(keyLocal >= 0 ? "changingKey" : operand.hook);
-            if (!operand.hook.equals(READING) && !operand.hook.equals(LENDING)) {
+            if (!ONLY_BEFORE.contains(operand.hook)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());
             }

@@ -100,8 +100,7 @@ class JdkEffectsTest {
         samples()
                 .forEach(
                         sample -> publicTypes(sample.getClass()).distinct().forEach(type -> callReaders(sample, type)));
-        // Summary statistics are consumers. So are lambdas in the state, which anyone may call.
-        assertThat(writers).containsExactly("DoubleConsumer.accept", "IntConsumer.accept", "LongConsumer.accept");
+        assertThat(writers).isEmpty();
         assertThat(completed).isGreaterThan(10_000);
     }
 
@@ -115,8 +114,9 @@ class JdkEffectsTest {
         String owner = type.getName().replace('.', '/');
         for (Method method : type.getMethods()) {
             String name = method.getName();
-            boolean isWoven = JdkEffects.isChangeable(owner)
-                    && (JdkEffects.changesReceiver(name) || JdkEffects.changesSomeReceivers(owner, name));
+            boolean isWoven = JdkEffects.mayBeStatistics(owner)
+                    || (JdkEffects.isChangeable(owner)
+                            && (JdkEffects.changesReceiver(name) || JdkEffects.changesSomeReceivers(owner, name)));
             if (!isWoven
                     && !Modifier.isStatic(method.getModifiers())
                     && method.canAccess(sample)

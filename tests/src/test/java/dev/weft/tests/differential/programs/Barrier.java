@@ -25,6 +25,7 @@ import java.util.Date;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +42,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Every way to change or read a part of an object's state that a static has got hold of. */
@@ -95,6 +98,7 @@ public final class Barrier {
         final AtomicIntegerArray atomics = new AtomicIntegerArray(1);
         final LongAdder adder = new LongAdder();
         final LongAccumulator largest = new LongAccumulator(Math::max, 0);
+        final IntSummaryStatistics statistics = new IntSummaryStatistics();
         final StringBuilder builder = new StringBuilder("x");
         final BitSet bits = new BitSet();
         final Date date = new Date(0);
@@ -131,6 +135,7 @@ public final class Barrier {
                 atomics,
                 adder,
                 largest,
+                statistics,
                 builder,
                 bits,
                 date.getTime(),
@@ -212,6 +217,8 @@ public final class Barrier {
         all.put("atomic array", s -> s.atomics.set(0, 3));
         all.put("adder", s -> s.adder.increment());
         all.put("accumulator", s -> s.largest.getThenReset());
+        all.put("statistics, as a consumer", s -> ((IntConsumer) s.statistics).accept(3));
+        all.put("statistics, from a stream", s -> IntStream.of(4, 5).forEach(s.statistics));
         all.put("builder", s -> s.builder.append('y'));
         all.put("bits", s -> s.bits.flip(3));
         all.put("date", s -> s.date.setTime(5));

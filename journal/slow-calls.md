@@ -34,7 +34,8 @@ better estimate. A first comparison at 4,000 plans/s was abandoned, since it fil
 A second trial could not tell those apart: the slowest calls name an object, but not how often it was called. Counting only the objects in that
 list would miss a hot one whose calls are all quick. The sampled rates of `weft locks` have no method and no time. So each method keeps
 eight objects a minute by Space-Saving, weighted by time. Only the sums since an object got its place are shown, because the
-algorithm's own estimates would give each of eight arbitrary objects an eighth of an even load.
+algorithm's own estimates would give each of eight arbitrary objects an eighth of an even load. In a loop over 4,096 objects, where every call takes a place,
+recording a call went from 25 to 68 ns (best of ten rounds; from 63 to 103 ns without the optimising compiler). It was not measured on a cluster.
 
 ## Metrics
 

@@ -5,6 +5,7 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
+import dev.weft.local.os.Folders;
 import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.wire.Bytes;
 import java.io.IOException;

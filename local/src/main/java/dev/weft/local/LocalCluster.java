@@ -1,6 +1,7 @@
 package dev.weft.local;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.local.os.ProcessStat;
 import dev.weft.weave.AppCode;
 import java.io.File;
 import java.nio.file.Path;

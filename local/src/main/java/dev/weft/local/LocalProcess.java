@@ -1,5 +1,6 @@
 package dev.weft.local;
 
+import dev.weft.local.os.ProcessStat;
 import dev.weft.model.Address;
 import java.nio.file.Path;
 import java.util.Optional;

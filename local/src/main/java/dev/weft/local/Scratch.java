@@ -1,5 +1,6 @@
 package dev.weft.local;
 
+import dev.weft.local.os.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package dev.weft.local;
 
 import dev.weft.config.PrivateFiles;
+import dev.weft.local.os.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

@@ -2,7 +2,7 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.local.Folders;
+import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.weft.bench;
 
-import dev.weft.local.ProcessStat;
+import dev.weft.local.os.ProcessStat;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package dev.weft.bench;
 
 import dev.weft.bench.load.Region;
 import dev.weft.bench.load.Step;
-import dev.weft.local.ProcessStat;
+import dev.weft.local.os.ProcessStat;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

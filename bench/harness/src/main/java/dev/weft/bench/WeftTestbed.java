@@ -1,9 +1,9 @@
 package dev.weft.bench;
 
 import dev.weft.config.ClusterConfig;
-import dev.weft.local.Folders;
 import dev.weft.local.Installation;
 import dev.weft.local.LocalCluster;
+import dev.weft.local.os.Folders;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.model.Address;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.Installation;
-import dev.weft.local.ProcessStat;
 import dev.weft.local.Role;
 import dev.weft.local.Signals;
+import dev.weft.local.os.ProcessStat;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import dev.weft.local.Folders;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
+import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package dev.weft.tests.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.local.Folders;
 import dev.weft.local.Installation;
 import dev.weft.local.Role;
+import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Command;
 import java.io.IOException;
 import java.nio.file.FileSystem;

@@ -3,11 +3,11 @@ package dev.weft.tests.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
-import dev.weft.local.Folders;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.Signals;
+import dev.weft.local.os.Folders;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
 import java.net.URISyntaxException;

@@ -1,7 +1,7 @@
 package dev.weft.tests.harness;
 
-import dev.weft.local.Folders;
 import dev.weft.local.Installation;
+import dev.weft.local.os.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

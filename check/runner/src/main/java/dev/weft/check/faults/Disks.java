@@ -1,9 +1,9 @@
 package dev.weft.check.faults;
 
-import dev.weft.local.Folders;
 import dev.weft.local.Lifetime;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
+import dev.weft.local.os.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.weft.check.faults;
 
-import dev.weft.local.Folders;
+import dev.weft.local.os.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

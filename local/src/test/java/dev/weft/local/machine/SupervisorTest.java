@@ -1,7 +1,9 @@
-package dev.weft.local;
+package dev.weft.local.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.local.Signals;
+import dev.weft.local.os.ProcessStat;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;

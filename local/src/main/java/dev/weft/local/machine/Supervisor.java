@@ -1,5 +1,7 @@
-package dev.weft.local;
+package dev.weft.local.machine;
 
+import dev.weft.local.Lifetime;
+import dev.weft.local.UserError;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.weft.local;
+package dev.weft.local.os;
 
 import dev.weft.loop.Proc;
 import java.io.IOException;

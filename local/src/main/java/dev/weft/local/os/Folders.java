@@ -1,4 +1,4 @@
-package dev.weft.local;
+package dev.weft.local.os;
 
 import java.io.File;
 import java.io.IOException;

@@ -63,8 +63,8 @@ source has over an eighth of that.
 A profile of 8 nodes at `peak`, on 8 cores of a busy AMD guest, was as flat as the first. The collector had 13% of the nodes, and
 thawing stacks that it had seen about 4%. A plan allocated 48 KB besides stacks, and a node kept about 800,000 objects alive.
 
-These changes took the nodes from 2.55 to 2.51 cores together, in one pair of clusters side by side (4 nodes, 3,200 plans/s). That is
-within the method's noise. On 4 nodes, allocation went from 41 to 40 KB a plan, though the second run had a busier machine and so larger
+These changes took the nodes from 2.55 to 2.51 cores together, in one pair of clusters side by side (4 nodes, 3,200 plans/s), and
+from 2.54 to 2.52 on `plan` at 7,000. That is within the method's noise. On 4 nodes, allocation went from 41 to 40 KB a plan, though the second run had a busier machine and so larger
 sets of dependencies. None was timed alone, so their shares of that profile bound what each gained.
 
 | change | share before |

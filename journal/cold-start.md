@@ -107,4 +107,17 @@ A trial of the release killed a client with `SIGSEGV` in four runs of four. The 
 We infer that a profile from the cache keeps a class that has been unloaded; we did not find that in the JVM's source. No node was seen to crash, but nodes
 replayed profiles and unload classes in the same way. Keeping all classes would have kept the speed, but an application that generates classes would then fill its
 memory. So no process that goes on profiling replays them, and the gains that this entry and [surviving a kill](surviving-a-kill.md) credit to profiles are given up. A
-process with the quick compiler alone writes to no profile, and still uses the list of methods. The training run still records full profiles, which it no longer needs.
+process with the quick compiler alone writes to no profile, and still uses the list of methods. Clients no longer have a cache of their own. A node's
+training run still records full profiles, and only their list of methods is used.
+
+What this gives up, at `peak` through a kill, as the cores of the nodes' optimising compilers in about 12 s around it:
+
+| | 8 cores | 10 cores |
+| --- | --- | --- |
+| no replay | 1.2 to 1.5 | 1.25 to 1.5 |
+| replay | 0.70, 0.76 | 0.82 |
+| no replay, trap limits of 0 | 0.60 | 0.83, 0.84 |
+
+Replay also spared late interrupts (4 and 4 against 29 and 53, but those two ran on the core that took the disk's interrupts or on a busy host).
+[A quicker broadcast](interrupts.md#late-among-a-few-nodes) has since removed most of them. With it, p99 on 10 cores was 63 ms with replay and 54 to 108 without.
+Trap limits of 0 cost the carriers 5 to 8% all the time, so they were not taken.

@@ -89,6 +89,20 @@ Two runs, with a kill:
 The aim was 8 GB, and was missed. Each gigabyte saved costs a quarter of a core, and cores are what users pay for. Generations do
 not help, since the parked threads are young and survive. What would help is allocating less.
 
+The limit of 192 MB was chosen for a while, and was a mistake: it saved memory, but `peak` became slower than in the release before.
+Four clusters side by side on an idle guest, 8 cores each, two runs with a kill:
+
+| growth that ends a rest | collector's cores | CPU a plan, µs | all processes resident, GB |
+| --- | --- | --- | --- |
+| 192 MB | 0.72, 0.81 | 902, 914 | 11.6, 11.7 |
+| 600 MB | 0.27, 0.35 | 860, 879 | 13.9, 14.1 |
+| 1,200 MB, and rests twice as long | 0.19, 0.30 | 858, 859 | 17.8, 19.0 |
+
+The limit is now an eighth of the largest heap, between 192 and 768 MB, so a small machine keeps the small one. Leaving zero bytes out of the
+tables' cells went too. It saved about 1.2 GB, partly because the benchmark's states are mostly zeros, and cost 2% of the CPU.
+
+An earlier run, with the small limit, grew from 8.0 to 9.0 GB in ten minutes. Whether that was a leak is not known.
+
 ## An idle JVM
 
 400 idle nodes took 5.1 cores, for 80,000 wake-ups a second.

@@ -67,6 +67,21 @@ waited 10 to 40 ms for a batch. So a tracker that cannot place a head says so at
 | No tracker: heartbeats tell the origin, and a broadcast does the rest | It saves the last packet a plan. But with the origin paused every cancel needs a round, 12,000 packets in 3 s at 400 nodes |
 | One tracker for each origin, so that reports share packets | It would get about 3,400 packets a second at `peak`, more than a small node can take |
 
+## Late among a few nodes
+
+The budget was made for hundreds of nodes. On 8, at `peak` through a kill, the first design had no late interrupt and this one had dozens. Slow cancels
+were of unreported heads, chased through batches of 10 to 40 ms. They joined a round only after up to 120 ms, and then waited for tokens. With up to
+16 nodes a round every 10 ms costs little, so there it has no budget, and an interrupt joins one after 30 ms.
+
+| on 8 cores | late, of about 46,000 | slowest, ms |
+| --- | --- | --- |
+| before | 83, 87 | 402, 408 |
+| [larger heaps](heap.md#memory-against-cores) | 29, 53 | 344, 378 |
+| and after a long batch, answers are written before threads run | 3, 6 | 284, 229 |
+| and the early round, with shorter slices of a pass (one run, on a busy machine) | 2 | 234 |
+
+The last row's two changes were not measured apart. On 10 cores it had 0, 0 and 1 late, and on 6 none in one run. The first design had none in any run.
+
 ## Cold code
 
 A cold cluster that is short of CPU can still be late, as it could before. With 12 processes on 3 busy cores, `weft check` had 4 late

@@ -72,3 +72,20 @@ machine's other cores mattered more than any of them: the same cluster went from
 
 The first slices had no bound. Each new fence puts the resting dead back, so a busy member might never have finished a pass,
 and would then have been evicted. That was found by reading; a pass is now finished in one go after 200 ms.
+
+## What did not shorten the tail
+
+On 10 cores of a quiet machine p99 is 41 to 46 ms before the kill, and the seconds after the excused ten take it over 50. About 200 of the optimising
+compiler's compilations after a kill are first ones, so no limit on traps prevents them.
+
+| tried | result |
+| --- | --- |
+| `SCHED_IDLE` for that compiler | failed |
+| compiling eagerly; higher thresholds | no gain |
+| trap limits of 0 | its time fell from 8.1 to 4.6 s, but `plan` lost 6% |
+| the JDK's own limits on inlining | its time rose from 9.8 to 13.6 s |
+| half the gap between batches, and a quarter of that between commits | p50 fell by 2 to 4 ms, for 3 to 6% more CPU; p99 no better |
+| records that gather for 5 ms; the compiler ranked low from the start; running without counters while it has a queue | within the noise, in two runs each |
+| keeping 48 named methods from being inlined | p99 52 and 140 ms against 54 to 108: undecided |
+
+One trap for measurements: such a guest takes all disk interrupts on its last core. Of four clusters side by side, the one on that core had the worst tail before the kill in five rounds of six.

@@ -1,9 +1,7 @@
 package dev.weft.local;
 
 import dev.weft.warmup.WarmUp;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,9 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
-/** Takes a small cluster through calls, an interrupt and a crash, while a controller, a node and a client record what they load and run. */
+/** Takes a small cluster through calls, an interrupt and a crash, while a controller and a node record what they load and run. */
 final class Training {
     private static final int NODES = 4;
     private static final String VICTIM = "node-4";
@@ -23,7 +20,6 @@ final class Training {
     private static final Map<String, String> RECORDERS =
             Map.of("controller-1", "controller.aot", "node-1", "member.aot");
 
-    private static final String CLIENT_CACHE = "client.aot";
     private static final String PROFILED = "node-1";
 
     /** A profile is kept only for a method that the optimising compiler has reached, so it starts early. */
@@ -59,10 +55,9 @@ final class Training {
                         }
                     });
             LocalCluster cluster = LocalCluster.upWithoutPreparing(scratch.dir(), spec, Lifetime.OWNED, _ -> {});
-            exercise(cluster, folder.resolve(CLIENT_CACHE));
-            if (!Stream.concat(RECORDERS.values().stream(), Stream.of(CLIENT_CACHE))
-                    .map(folder::resolve)
-                    .allMatch(Files::exists)) {
+            exercise(cluster);
+            cluster.stop(List.copyOf(RECORDERS.keySet()));
+            if (!RECORDERS.values().stream().map(folder::resolve).allMatch(Files::exists)) {
                 throw new UserError("the JVM wrote no cache");
             }
             scratch.discardLogs();
@@ -78,8 +73,8 @@ final class Training {
                 "-XX:-AOTStubCaching");
     }
 
-    private static void exercise(LocalCluster cluster, Path clientCache) throws IOException, InterruptedException {
-        Process client = Lifetime.OWNED.start(withoutUserOptions(recordingClient(cluster, clientCache))
+    private static void exercise(LocalCluster cluster) throws IOException, InterruptedException {
+        Process client = Lifetime.OWNED.start(withoutUserOptions(quickClient(cluster))
                 .redirectError(cluster.dir().resolve("logs/sample.log").toFile()));
         CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS).execute(client::destroyForcibly);
         try (Undo _ = new Undo(() -> client.destroyForcibly().onExit().join())) {
@@ -87,23 +82,15 @@ final class Training {
                 cluster.kill(VICTIM);
             }
             client.getOutputStream().close();
-            // The client says when it is done, so that all three write their caches at the same time.
-            try (BufferedReader said = client.inputReader()) {
-                if (said.lines().anyMatch(WarmUp.DONE::equals)) {
-                    cluster.stop(List.copyOf(RECORDERS.keySet()));
-                }
-                said.transferTo(Writer.nullWriter());
-            }
             if (client.waitFor() != 0) {
                 throw new UserError("a trial cluster did not work");
             }
         }
     }
 
-    private static ProcessBuilder recordingClient(LocalCluster cluster, Path cache) {
+    private static ProcessBuilder quickClient(LocalCluster cluster) {
         ProcessBuilder command = cluster.client("sample", WarmUp.SAMPLE_CLASS);
-        command.command().addAll(1, PROFILING);
-        command.command().addAll(1, recording(cache));
+        command.command().addAll(1, UNPROFILED);
         return command;
     }
 

@@ -11,9 +11,8 @@ import java.util.regex.Pattern;
 /**
  * Initialises the protocols' classes before a member serves, those that only a fault needs among them.
  *
- * <p>Code that is compiled while a class that it names is uninitialised is thrown away when it first gets there. And the
- * JVM uses a cached profile only once all the classes in it are initialised. Both would otherwise happen at the first
- * crash, when the survivors have least to spare.
+ * <p>Code that is compiled while a class that it names is uninitialised is thrown away when it first gets there. That
+ * would otherwise happen at the first crash, when the survivors have least to spare.
  */
 final class ProtocolClasses {
     private static final Pattern NAMES =

@@ -65,7 +65,6 @@ public class Sample {
                 // A slow machine may take longer over the crash than a call waits.
             }
         }
-        System.out.println(WarmUp.DONE);
     }
 
     private static void load() {

@@ -28,9 +28,6 @@ public final class WarmUp implements AutoCloseable {
     /** Woven like an application's, with the classes nested in it. */
     public static final String SAMPLE_CLASS = AppLoader.SAMPLE_CLASS;
 
-    /** The last line that the sample prints as a client of a real cluster. */
-    public static final String DONE = "done";
-
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

@@ -1,6 +1,7 @@
 package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.assertFailsInTime;
 import static dev.weft.tests.harness.Promises.joinAll;
 import static dev.weft.tests.harness.Promises.retrying;
@@ -230,10 +231,13 @@ class CrashTest {
         Faults.kill(node);
         assertFailsInTime(thread, killedAt);
 
-        assertThat(outer.call(() -> HANDLER.hasQueuedThreads()))
-                .as("the handler is stuck")
-                .isTrue();
-        assertThat(retrying(held::node))
+        // The origin gives its error without waiting for the other nodes to unwind.
+        while (!outer.call(() -> HANDLER.hasQueuedThreads())) {
+            assertThat(since(killedAt))
+                    .as("the time until the handler is stuck")
+                    .isLessThan(FAILURE_LIMIT);
+        }
+        assertThat(Weft.start(held::node).join(FAILURE_LIMIT))
                 .as("a call without the monitor is served")
                 .isNotEqualTo(node);
         LogicalThread<Long> rival = Weft.start(held::count);
@@ -244,6 +248,39 @@ class CrashTest {
         releaseHandler(outer);
         assertThat(rival.join(EVENTUALLY)).isZero();
         assertThat(privateRival.join(EVENTUALLY)).isZero();
+    }
+
+    @Test
+    void aLockThatIsLostWhileTheHeadReturnsToItWaitsForAHandlerThatIsStuckFurtherOut() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box outer = boxes.get(0);
+        Box called = boxes.get(1);
+        Box arrived = boxes.get(2);
+        Box held = Box.beside(called);
+        LogicalThread<Long> thread = Weft.start(() -> outer.call(() -> {
+            try {
+                return called.call(() -> held.locked(() -> {
+                    held.add(1);
+                    arrived.add(1);
+                    Thread.sleep(EVENTUALLY);
+                    return 0L;
+                }));
+            } finally {
+                HANDLER.acquireUninterruptibly();
+            }
+        }));
+        String node = called.node();
+        arrived.awaitCount(1);
+        long killedAt = System.nanoTime();
+        Faults.kill(node);
+        assertFailsInTime(thread, killedAt);
+
+        assertThat(Weft.start(held::node).join(FAILURE_LIMIT)).isNotEqualTo(node);
+        LogicalThread<Long> rival = Weft.start(held::count);
+        Thread.sleep(5_000);
+        assertThat(rival.isAlive()).as("the lock is still held").isTrue();
+        releaseHandler(outer);
+        assertThat(rival.join(EVENTUALLY)).isZero();
     }
 
     @Test
@@ -267,9 +304,8 @@ class CrashTest {
         Faults.kill(node);
         assertFailsInTime(thread, killedAt);
 
-        LogicalThread<Long> rival = Weft.start(() -> retrying(held::count));
-        assertThat(Weft.start(() -> retrying(untouched::count)).join(EVENTUALLY))
-                .isZero();
+        LogicalThread<Long> rival = Weft.start(held::count);
+        assertThat(Weft.start(untouched::count).join(FAILURE_LIMIT)).isZero();
         Thread.sleep(3_000);
         assertThat(rival.isAlive()).as("the stuck thread's lock is still held").isTrue();
         releaseHandler(outer);

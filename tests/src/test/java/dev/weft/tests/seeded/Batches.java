@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Runs cases by the thousand, so that two crashes serve them all: one ends the last holds, and one shows what was saved. Every
- * other batch begins while shards still move back to a restarted node, so its crash may miss some holders.
+ * Runs cases by the thousand, so that two crashes serve them all: one ends the last holds, and one shows what was saved. A batch
+ * may begin while shards still move back to a restarted node, so its crash may miss some holders. A settled one waits for them.
  */
 final class Batches {
     private static final int SIZE = 4_000;
@@ -41,12 +41,12 @@ final class Batches {
 
     private Batches() {}
 
-    static void run(int firstSeed, int count) throws Exception {
+    static void run(int firstSeed, int count, boolean settled) throws Exception {
         Batches batches = new Batches();
         int done = 0;
         while (done < count && batches.faults.isEmpty()) {
             int size = Math.min(SIZE, count - done);
-            batches.runOne(firstSeed + done, size, done / SIZE % 2 == 0);
+            batches.runOne(firstSeed + done, size, settled);
             done += size;
             System.out.printf(
                     "%d cases: %d writes acknowledged, %d of %d own escapes refused, holders in a crash %s, %d faults%n",

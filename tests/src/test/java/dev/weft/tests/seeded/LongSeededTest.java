@@ -9,8 +9,11 @@ import org.junit.jupiter.api.Test;
 @OnCluster(minutes = 120)
 class LongSeededTest {
     @Test
-    void aHundredThousandCases() throws Exception {
-        Batches.run(number("FIRST_SEED", 0), number("CASES", 100_000));
+    void aHundredThousandCasesAndAQuarterAsManyOnASettledCluster() throws Exception {
+        int first = number("FIRST_SEED", 0);
+        int count = number("CASES", 100_000);
+        Batches.run(first, count, false);
+        Batches.run(first + count, Math.ceilDiv(count, 4), true);
     }
 
     private static int number(String variable, int otherwise) {

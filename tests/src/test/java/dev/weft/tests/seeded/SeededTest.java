@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class SeededTest {
     @Test
     void noAcknowledgedWriteIsMissingAndEveryStateIsOneThatTheRuleAllows() throws Exception {
-        Batches.run(0, 1_000);
+        Batches.run(0, 1_000, false);
+        Batches.run(1_000, 1_000, true);
     }
 }

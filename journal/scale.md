@@ -174,7 +174,7 @@ nodes. With one node for each machine the same machines carried the whole peak, 
 The floor, which sends only the messages, took 12.4 ms and 46 packets.
 
 Links, interrupts, fencing, flushes and admission were redesigned at once, so these runs cannot say what each gained. Their own entries have
-the figures from one machine. `docs/scale.md` has the result.
+the figures from one machine. At 7,700 the result was a p50 of 263 ms, a p99 of 1,031, and 993 late interrupts in 461,000.
 
 - **The first run was worse than the release:** 3,288 plans a second. Two timers fed the overload that set them off. One asked primaries about
   late saves ([overlapped saves](overlapped-saves.md#among-hundreds-of-nodes)). The other searched for the head of a late interrupt, and at
@@ -276,3 +276,14 @@ The kernel's scheduler gives nothing. Each of these ran for 25 s on all machines
 
 Our guess had been that the log's threads, which wait 6 ms for a core for each 1 ms that they run, were the place to gain. A thread that runs sooner makes smaller batches,
 and the machine is no less full. Not tried: moving a hot machine's other shards away, which needs the nodes' load in the planner.
+
+With that setting, larger heaps between cycles (`heap.md`) and the other changes of cdda463, a third set of machines gave the figures in `docs/scale.md`. The three sets, each
+with six faults:
+
+| build | window | p50, p99, p99.9 in ms | floor | late interrupts | CPU a plan |
+| --- | --- | --- | --- | --- | --- |
+| 823da77, with profile replay | 600 s | 108, 357, 672 | 25, 64, 89 | 286 of 461,875 | 17.6 ms |
+| 7836b62, without; one client's fifth of the load | 320 s | 132, 571, 1,211 | not run | 218 of 49,296 | 17.8 ms |
+| cdda463 | 600 s | 106, 280, 447 | 26, 66, 98 | 125 of 461,839 | 17.5 ms |
+
+The run of 4,000 nodes on 1,000 machines was to wait until 400 nodes held their rate, so it has not been tried.

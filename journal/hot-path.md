@@ -143,3 +143,11 @@ cause is not known.
 day with nothing beside them, a `put` in a 10 MB map went from 71 to 2.4 ms and a remote call from 262 to 209 µs. `plan` held 24,000
 where it had held 24,000 to 28,000, and `hot` 7,500 to 9,000 where it had held 9,000 to 10,500; the peer did worse too. **Woven Dijkstra
 went from 0.92 of unwoven to 1.59**, and a thread's start and join from 1.9 to 3.8 µs. Both still need a run in turn with e66fb7b.
+
+## cdda463 against e66fb7b
+
+The same layout on a quiet host, in five alternating runs; [Performance](../docs/performance.md) has them all. The cancel p99 and woven
+Dijkstra are level with e66fb7b again. A plan's CPU fell by only 2% on `peak` and 5% on `plan`, and no rate held rose. On 10 cores `peak` was held
+once, against four times. There the slowest failure error took 1.0 to 4.5 s against 0.5 to 0.7, and `notifyAll` went from 63 to 106 ms; we know the cause of neither.
+
+One run of `bench-operations` failed between `changes` and Dijkstra's figure, and our summary had dropped the message. Keep a failed run's last lines whole.

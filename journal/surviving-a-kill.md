@@ -89,3 +89,11 @@ compiler's compilations after a kill are first ones, so no limit on traps preven
 | keeping 48 named methods from being inlined | p99 52 and 140 ms against 54 to 108: undecided |
 
 One trap for measurements: such a guest takes all disk interrupts on its last core. Of four clusters side by side, the one on that core had the worst tail before the kill in five rounds of six.
+
+## The last failure error comes late
+
+At `peak` on 10 cores the slowest error after a kill takes 1 to 5 s, where e66fb7b took 0.6. We guessed at the shorter slices of the eviction's scan, and were wrong.
+With 600,000 objects, nine runs each, the slowest error was 1.0 to 4.7 s with them, and 1.2 to 5.2 s without: two of those were over the limit.
+
+The 18 times lie in groups near 1, 2, 3.5 and 5 s. That suggests a thread which waits out `ExpectedNotices.LATE_NANOS`, 1.5 s, up to three times. An outside check's
+one late error also had 1.5 s that nothing explained. This is not confirmed.

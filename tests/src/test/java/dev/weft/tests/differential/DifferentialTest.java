@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.ExpectedFailure;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestCluster;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,16 +53,22 @@ class DifferentialTest {
         Map<String, String> expected = outcomes(plain);
         Map<String, String> actual = outcomes(clustered);
         return Rounds.programs(FILTER).entrySet().stream()
-                .map(program -> DynamicTest.dynamicTest(program.getKey(), () -> {
-                    for (int round = 0; round < ROUNDS.size(); round++) {
-                        String name = program.getKey() + " " + round;
-                        compare(
-                                program.getKey() + " " + ROUNDS.get(round),
-                                program.getValue().getAnnotation(Differs.class),
-                                expected.get(name),
-                                actual.get(name));
-                    }
-                }));
+                .map(program -> DynamicTest.dynamicTest(
+                        program.getKey(),
+                        () -> ExpectedFailure.run(
+                                program.getValue().getAnnotation(KnownBug.class),
+                                () -> compareRounds(program.getKey(), program.getValue(), expected, actual))));
+    }
+
+    private static void compareRounds(
+            String name, Method program, Map<String, String> expected, Map<String, String> actual) {
+        for (int round = 0; round < ROUNDS.size(); round++) {
+            compare(
+                    name + " " + ROUNDS.get(round),
+                    program.getAnnotation(Differs.class),
+                    expected.get(name + " " + round),
+                    actual.get(name + " " + round));
+        }
     }
 
     private static void compare(String what, Differs differs, String plain, String clustered) {

@@ -89,7 +89,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--add-opens java.base/java.lang=ALL-UNNAMED --add-opens java.base/jdk.internal.vm=ALL-UNNAMED --add-opens java.base/java.lang.invoke=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
+          <argLine>--add-opens java.base/java.lang=ALL-UNNAMED --add-opens java.base/jdk.internal.vm=ALL-UNNAMED --add-opens java.base/java.lang.invoke=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -XX:SoftRefLRUPolicyMSPerMB=0 "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
           <systemPropertyVariables>
             <weft.home>${maven.multiModuleProjectDirectory}/cli/target/dist</weft.home>
           </systemPropertyVariables>

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
+import dev.weft.values.naming.FormerNames;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -184,6 +189,68 @@ class ClassChangeTest {
         Object body = without.load(with.fresh());
         assertThat(without.codecs.codec.save(body))
                 .satisfies(state -> assertThat(with.load(state)).hasToString("true"));
+    }
+
+    /** Clears all soft references, as the collector may at any time. In these tests they last only a millisecond. */
+    private static void collectAll() throws InterruptedException {
+        SoftReference<Object> probe = new SoftReference<>(new Object());
+        while (!probe.refersTo(null)) {
+            Thread.sleep(2);
+            System.gc();
+        }
+    }
+
+    /** operator/02 */
+    @Test
+    void aPartKeepsWhatItCarriesWhileOldCodeHasItInHand() throws Exception {
+        Version with =
+                new Version("static class N { int value = 9; List<String> tags = new ArrayList<>(List.of(\"a\"));"
+                        + " } N n = new N();" + showing("n.value + n.tags"));
+        Version without = new Version("static class N {} N n;");
+        Object sent = with.load(with.fresh());
+        Field field = with.type.getDeclaredField("n");
+        field.setAccessible(true);
+        Object part = field.get(sent);
+        for (Field changed : part.getClass().getDeclaredFields()) {
+            changed.setAccessible(true);
+            changed.set(part, changed.getType() == int.class ? 7 : new ArrayList<>(List.of("b")));
+        }
+        Object inHand = without.codecs.read(with.codecs.bytes(sent))[0];
+        collectAll();
+        assertThat(with.codecs.read(without.codecs.bytes(inHand))[0]).hasToString("7[b]");
+    }
+
+    @Test
+    void aCarriedValueThatLeadsBackKeepsNothingAliveAndIsNeverDroppedSilently() throws Exception {
+        Version with = new Version("static class N { List<N> all = List.of(this); } N n = new N();");
+        Version without = new Version("static class N {} N n;");
+        byte[] call = with.codecs.bytes(with.load(with.fresh()));
+        Object inHand = without.codecs.read(call)[0];
+        Field field = without.type.getDeclaredField("n");
+        field.setAccessible(true);
+        WeakReference<Object> dropped =
+                new WeakReference<>(field.get(without.codecs.read(call)[0]));
+        collectAll();
+        assertThat(dropped.get()).isNull();
+        assertThatThrownBy(() -> without.codecs.bytes(inHand))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContainingAll("the field all", "Body$N");
+    }
+
+    /** operator/03 */
+    @Test
+    void aFieldThatIsRenamedWithItsClassIsTakenForARename() throws Exception {
+        for (String shape : List.of("# @ = new #();", "Map<String, List<#>> @ = Map.of();", "#[] @ = {};")) {
+            byte[] state = new Version(
+                            "static class Leg {} " + shape.replace("#", "Leg").replace("@", "legs"))
+                    .fresh();
+            Version next = new Version(
+                    "static class Hop {} " + shape.replace("#", "Hop").replace("@", "hops"));
+            FormerNames.declare(next.type.getClassLoader(), "Body$Hop", List.of("Body$Step", "Body$Leg"));
+            assertThatThrownBy(() -> next.load(state))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContainingAll("legs", "hops", "rename");
+        }
     }
 
     @Test

@@ -190,6 +190,11 @@ public final class AppLambdas {
         throw changed(host, site, null);
     }
 
+    /** Whether the two layouts are of lambdas with the same code. */
+    public static boolean haveSameCode(TypeLayout one, TypeLayout other) {
+        return LambdaSite.parse(one.origin()).fingerprint == LambdaSite.parse(other.origin()).fingerprint;
+    }
+
     public static Class<?> link(TypeLayout saved, AppClasses classes) {
         LambdaSite site = LambdaSite.parse(saved.origin());
         Class<?> host = classes.classNamed(saved.name());

@@ -2,9 +2,14 @@ package dev.weft.values.naming;
 
 import dev.weft.RenamedFrom;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The names that {@link RenamedFrom} gives to classes, and with them to the classes that are declared inside those. */
@@ -46,6 +51,23 @@ public final class FormerNames {
             return saved.substring(0, element) + current(loader, saved.substring(element, saved.length() - 1)) + ";";
         }
         return translate(loader, saved, true);
+    }
+
+    /** Each name that a type may have had, with its type arguments, given today's. */
+    public static synchronized Set<String> ofType(@Nullable ClassLoader loader, String typeName) {
+        Set<String> names = new HashSet<>(Set.of(typeName));
+        for (ClassLoader level = loader; level != null; level = level.getParent()) {
+            // Inner classes first, since a rename of the outer one would hide theirs.
+            for (Rename rename : BY_LOADER.getOrDefault(level, List.of()).stream()
+                    .sorted(Comparator.comparingInt(one -> -one.current.length()))
+                    .toList()) {
+                Pattern current = Pattern.compile("(?<![^<\\s])" + Pattern.quote(rename.current) + "(?![^<>,$\\[\\s])");
+                for (String name : List.copyOf(names)) {
+                    names.add(current.matcher(name).replaceAll(Matcher.quoteReplacement(rename.former)));
+                }
+            }
+        }
+        return names;
     }
 
     /** The rename of the innermost class wins. */

@@ -11,6 +11,7 @@ import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +52,15 @@ public record NumberedClass(String name, List<String> marks) {
     /** An origin without its marks: an anonymous class's supertype and method. */
     public static String description(String origin) {
         return origin.split("\n", -1)[0];
+    }
+
+    /** False if the layouts are of two versions of an anonymous class, whose code differs. */
+    public static boolean haveSameCode(TypeLayout one, TypeLayout other) {
+        return description(one.origin()).isEmpty() || codeMark(one).equals(codeMark(other));
+    }
+
+    private static Optional<String> codeMark(TypeLayout layout) {
+        return layout.origin().lines().skip(1 + CODE).findFirst();
     }
 
     /** Today's name of the saved class. Version 0.1.0 wrote no marks, which leaves only the name to go by. */

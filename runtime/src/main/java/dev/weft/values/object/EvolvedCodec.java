@@ -9,6 +9,7 @@ import dev.weft.values.format.Primitive;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.TypeLayout.FieldEntry;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.naming.FormerNames;
 import dev.weft.values.naming.NumberedClass;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -66,7 +67,7 @@ public final class EvolvedCodec extends TypeCodec {
         }
         for (FieldEntry field : saved) {
             for (FieldEntry other : added.values()) {
-                if (carried.contains(field.name()) && !field.carried() && other.hasTypeOf(field)) {
+                if (carried.contains(field.name()) && !field.carried() && mayHaveBeen(other, field)) {
                     lookalikes.put(field.name(), other.name());
                 }
             }
@@ -83,6 +84,18 @@ public final class EvolvedCodec extends TypeCodec {
                 }
             }
         }
+    }
+
+    /** Whether today's field has the saved one's type, which may have been saved before some of its classes were renamed. */
+    private boolean mayHaveBeen(FieldEntry now, FieldEntry before) {
+        if (now.primitive() != Primitive.NONE || before.primitive() != Primitive.NONE) {
+            return now.hasTypeOf(before);
+        }
+        Field field = Objects.requireNonNull(today.slots().get(now.name())).field();
+        return FormerNames.ofType(
+                        today.type().getClassLoader(), field.getGenericType().getTypeName())
+                .stream()
+                .anyMatch(name -> name.hashCode() == before.typeHash());
     }
 
     /** The codec that reads this layout into today's class. */
@@ -180,6 +193,9 @@ public final class EvolvedCodec extends TypeCodec {
 
     @Override
     public void settle(GraphNode node) {
+        if (!carried.isEmpty()) {
+            today.carried().loosen(node.value());
+        }
         today.settleBase(node);
         for (FieldSlot slot : retyped) {
             Conversions.checkContents(slot.get(node.value()), slot.field());

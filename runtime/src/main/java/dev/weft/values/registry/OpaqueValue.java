@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A value that only removed fields reach. It stays as it was read, and is written back the same. */
 public final class OpaqueValue {
-    private final Verbatim codec;
+    /** Transient, so that a walk of the value does not take it for a part. */
+    private final transient Verbatim codec;
+
     private final byte[] head;
     private final int number;
     private @Nullable Object[] parts = TypeCodec.NO_PARTS;

@@ -3,6 +3,8 @@ package dev.weft.values.registry;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.naming.AppLambdas;
+import dev.weft.values.naming.NumberedClass;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -17,6 +19,9 @@ public final class TypeDescriptor {
     private final TypeCodec opaque;
     private final Function<TypeLayout, TypeCodec> finder;
     private volatile @Nullable TypeCodec codec;
+
+    /** Threads may race to set it. */
+    private boolean hasSameCode;
 
     private TypeDescriptor(byte[] bytes, Function<TypeLayout, TypeCodec> finder) {
         this.bytes = bytes;
@@ -36,6 +41,26 @@ public final class TypeDescriptor {
             codec = known;
         }
         return known;
+    }
+
+    /**
+     * For an argument or a result. In saved state, edited code takes the place of the old. Here it would take the place of
+     * what the sender has written.
+     */
+    public TypeCodec codecInCall() {
+        TypeCodec found = codec();
+        if (!hasSameCode) {
+            TypeLayout sent = opaque.layout();
+            if (sent.form() == TypeLayout.Form.LAMBDA
+                    ? !AppLambdas.haveSameCode(sent, found.layout())
+                    : !NumberedClass.haveSameCode(sent, found.layout())) {
+                throw new ValueException("it holds a lambda or anonymous class (in " + sent.name() + ") whose code"
+                        + " differs between the sender and the receiver. Run the same version of that class on both"
+                        + " sides, or pass data in place of code");
+            }
+            hasSameCode = true;
+        }
+        return found;
     }
 
     /** Null if today's classes cannot read the type. */

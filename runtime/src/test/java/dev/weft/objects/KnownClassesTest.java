@@ -1,0 +1,90 @@
+package dev.weft.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.RefusedError;
+import dev.weft.RenamedFrom;
+import dev.weft.Shared;
+import dev.weft.values.naming.FormerNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** operator/06. Each start of the node is with another release. */
+class KnownClassesTest {
+    @Shared
+    static class Unused {}
+
+    @Shared
+    static class Ledger {}
+
+    @Shared
+    static class Journal {}
+
+    @Shared
+    @RenamedFrom("gone.Book")
+    static class Merged {}
+
+    @TempDir
+    Path folder;
+
+    private KnownClasses start(Class<?>... classes) {
+        ClassLoader release = new ClassLoader(getClass().getClassLoader()) {
+            @Override
+            protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+                return Stream.of(classes)
+                        .filter(type -> type.getName().equals(name))
+                        .findAny()
+                        .orElseThrow(() -> new ClassNotFoundException(name));
+            }
+        };
+        return KnownClasses.open(
+                folder, release, Stream.of(classes).map(FormerNames::first).toList());
+    }
+
+    private static void construct(KnownClasses node, Class<?> type, Class<?> withObjects) {
+        Map<String, Integer> objects = Map.of(withObjects.getName(), 2);
+        node.requireNoOrphans(type, FormerNames.first(type), name -> objects.getOrDefault(name, 0));
+    }
+
+    @Test
+    void aClassThatCameWhileAnotherWasGoneIsMissedInItsTurn() {
+        start(Unused.class);
+        start(Ledger.class);
+        KnownClasses node = start(Journal.class);
+        assertThatThrownBy(() -> construct(node, Journal.class, Ledger.class))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Ledger is gone");
+    }
+
+    @Test
+    void aNameThatIsUsedAgainCountsAsNew() {
+        start(Journal.class);
+        start(Ledger.class);
+        KnownClasses node = start(Journal.class);
+        assertThatThrownBy(() -> construct(node, Journal.class, Ledger.class)).hasMessageContaining("Ledger is gone");
+    }
+
+    @Test
+    void aClassCannotTakeAnothersNameWhileItHasObjectsOfItsOwn() throws IOException {
+        Files.write(folder.resolve("classes"), List.of("gone.Book", Merged.class.getName()));
+        KnownClasses node = start(Merged.class);
+        assertThatThrownBy(() -> construct(node, Merged.class, Merged.class))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("cannot be merged");
+    }
+
+    @Test
+    void aClassThatIsGoneAndEmptyIsForgotten() throws IOException {
+        start(Unused.class, Ledger.class);
+        construct(start(Ledger.class, Journal.class), Journal.class, Ledger.class);
+        assertThat(Files.readAllLines(folder.resolve("classes")))
+                .containsExactly(Journal.class.getName(), Ledger.class.getName());
+    }
+}

@@ -5,11 +5,9 @@ import dev.weft.context.Contexts;
 import dev.weft.inspect.Metric;
 import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
-import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
-import dev.weft.objects.barrier.Tracking;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
@@ -170,11 +168,6 @@ final class Bodies implements Application {
     }
 
     @Override
-    public @Nullable StateEdit edit(Object body, byte[] state) {
-        return Tracking.edit(Identity.require(body), body, state, values);
-    }
-
-    @Override
     public StateDiff compare(Object body, byte[] state) {
         Identity identity = Identity.require(body);
         return values.compare(body, state, () -> Parts.saving(identity));
@@ -216,7 +209,6 @@ final class Bodies implements Application {
 
     @Override
     public long restore(Object body, byte[] state, long keep) {
-        Identity.require(body).setTracker(null);
         Parts.undoing(Identity.require(body));
         long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));

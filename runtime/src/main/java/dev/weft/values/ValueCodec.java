@@ -1,7 +1,6 @@
 package dev.weft.values;
 
 import dev.weft.model.StateDiff;
-import dev.weft.model.StateEdit;
 import dev.weft.values.constant.NamedConstants;
 import dev.weft.values.flat.FlatCodec;
 import dev.weft.values.graph.GraphCodec;
@@ -10,8 +9,6 @@ import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.revision.StateSaver;
-import dev.weft.values.tracking.ChangeTracker;
-import dev.weft.values.tracking.StateEditor;
 import dev.weft.values.undo.BodyFields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -25,7 +22,6 @@ public final class ValueCodec implements Values {
     private final FlatCodec flat;
     private final GraphCodec graphs;
     private final StateSaver saver;
-    private final StateEditor editor;
     private final BodyFields bodyFields;
 
     public ValueCodec(ClassLoader loader, References references) {
@@ -36,7 +32,6 @@ public final class ValueCodec implements Values {
         flat = new FlatCodec(codecs, constants);
         graphs = new GraphCodec(codecs, constants);
         saver = new StateSaver(graphs, scratch, tables);
-        editor = new StateEditor(codecs, graphs, scratch, tables, references::bit);
         bodyFields = new BodyFields(codecs, graphs, references, tables, references::bit);
     }
 
@@ -71,16 +66,6 @@ public final class ValueCodec implements Values {
         In in = new In(state);
         ObjectTable table = flat.readState(in, body);
         tables.putTable(body, state, table != null ? table : graphs.readState(in, body));
-    }
-
-    @Override
-    public @Nullable StateEdit edit(
-            Object body, byte[] state, ChangeTracker tracker, ChangeTracker.@Nullable Listener listener) {
-        StateEdit edit = editor.edit(body, state, tracker, listener);
-        if (edit != null) {
-            saver.forget(body);
-        }
-        return edit;
     }
 
     @Override

@@ -1,10 +1,8 @@
 package dev.weft.values;
 
 import dev.weft.model.StateDiff;
-import dev.weft.model.StateEdit;
 import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.registry.SharedReferences;
-import dev.weft.values.tracking.ChangeTracker;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Field;
@@ -26,10 +24,6 @@ public interface Values {
 
     /** Fills the fields of a blank body. */
     void load(Object body, byte[] state);
-
-    /** What has changed since that state, as far as the tracker was told. Null if the body needs an ordinary save. */
-    @Nullable
-    StateEdit edit(Object body, byte[] state, ChangeTracker tracker, ChangeTracker.@Nullable Listener listener);
 
     /** Compares the body with that state, field by field. The action runs before the result writes a state. */
     StateDiff compare(Object body, byte[] state, Runnable beforeSave);

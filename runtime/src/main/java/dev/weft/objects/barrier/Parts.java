@@ -13,7 +13,6 @@ import dev.weft.values.Values;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.tracking.ChangeTracker;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -208,38 +207,6 @@ public final class Parts {
         if (owner != null && walk > owner.oldestWalk) {
             owner.oldestWalk = walk;
         }
-    }
-
-    /** For a save that reads only what has changed, in place of {@link #saving}. Null if the body needs no claims. */
-    static ChangeTracker.@Nullable Listener listener(Identity identity) {
-        Owner owner = ownerOf(identity);
-        if (owner == null) {
-            return null;
-        }
-        Walk walk = new Walk(owner, owner.walks.get());
-        return new ChangeTracker.Listener() {
-            @Override
-            public boolean reading(Object part, long fields) {
-                if (!Immutables.isAtom(part) && PartType.of(part).isChangeable) {
-                    walk.claim(part, fields);
-                }
-                return !Immutables.isAtom(part);
-            }
-
-            @Override
-            public Runnable readingAll() {
-                long whole = saving(identity);
-                return () -> savedWhole(identity, whole);
-            }
-
-            @Override
-            public void dropped(Object part) {
-                Claim claim = CLAIMS.get(part);
-                if (claim != null && claim.owner == owner) {
-                    claim.walk = -1;
-                }
-            }
-        };
     }
 
     /** Comes before {@link #undone}, and before the body is changed. */
@@ -515,7 +482,6 @@ public final class Parts {
                 }
                 // A running call may have taken it out of the state to hand it over.
                 if (!partsNow(identity).contains(part) && !owner.undoing) {
-                    Tracking.changedOutside(identity, part);
                     return false;
                 }
             }

@@ -4,7 +4,6 @@ import dev.weft.objects.barrier.ChangeReports;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
-import dev.weft.objects.barrier.Tracking;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.task.Workers;
@@ -71,33 +70,16 @@ public final class BarrierHooks {
         return target;
     }
 
-    /** As {@link #changingByCall}, for a call that changes a map or a set under this key alone. */
-    public static @Nullable Object changingKey(@Nullable Object table, @Nullable Object key) {
-        Workers.changing(table);
-        if (WriteBarrier.isOn()) {
-            Stores.beforeKey(table, key);
-        }
-        return table;
-    }
-
-    public static void changedKey(@Nullable Object table, @Nullable Object key) {
-        if (WriteBarrier.isOnNow()) {
-            Stores.afterKey(table, key);
-        }
-    }
-
     /** Before a call that may change what no operand shows: a collector's container, or whatever native code is given. */
     public static void changingUnseen() {
         if (WriteBarrier.isOn()) {
             Parts.changingUnseen();
-            Tracking.changingUnseen();
         }
     }
 
     /** Before and after a call that may change any array. */
     public static void changingUnknown() {
         if (WriteBarrier.isOnNow()) {
-            Tracking.changingUnseen();
             ChangeReports.changingUnknown();
         }
     }
@@ -112,7 +94,6 @@ public final class BarrierHooks {
     /** As {@link #changing}, for a getter that stores the value, which may only be a view that it keeps at hand. */
     public static @Nullable Object changingUnlessView(Object target, @Nullable Object value) {
         if (WriteBarrier.isOn() && value != null && PartType.isViewOf(target, value)) {
-            Tracking.changing(target);
             return null;
         }
         return changing(target);

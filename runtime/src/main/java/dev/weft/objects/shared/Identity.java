@@ -7,7 +7,6 @@ import dev.weft.spi.SharedClasses;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.object.Reachable;
-import dev.weft.values.tracking.ChangeTracker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -73,9 +72,6 @@ public final class Identity {
 
     /** Null until the body's code has reached outside it. */
     private volatile @Nullable PartOwner owner;
-
-    /** Null unless the body is large; see {@code Tracking}. The object's saver sets it, while it has the others stopped. */
-    private volatile @Nullable ChangeTracker tracker;
 
     /** One hold of a {@link Lock}. */
     public record Hold(Lock lock, @Nullable ThreadId holder, Thread thread) {
@@ -146,15 +142,6 @@ public final class Identity {
 
     public void setOwnerIfNone(PartOwner first) {
         OWNER.compareAndSet(this, null, first);
-    }
-
-    /** Null unless the body is large. */
-    public @Nullable ChangeTracker tracker() {
-        return tracker;
-    }
-
-    public void setTracker(@Nullable ChangeTracker next) {
-        tracker = next;
     }
 
     /** The body has been written as that state, or read from it, with these objects. */

@@ -2,7 +2,6 @@ package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
-import dev.weft.model.StateEdit;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
@@ -61,14 +60,6 @@ public interface Application {
 
     /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
     byte[] save(Object body);
-
-    /**
-     * In place of {@link #save}: what has changed since that state, which is the body's last saved one. Null unless
-     * that is known without looking at all of it.
-     */
-    default @Nullable StateEdit edit(Object body, byte[] state) {
-        return null;
-    }
 
     /** Lays the body beside that state, which is its last saved one. */
     StateDiff compare(Object body, byte[] state);

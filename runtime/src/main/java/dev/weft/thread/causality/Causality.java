@@ -248,12 +248,6 @@ public final class Causality {
         return history.then(state, deps, saveTracker.unsaved);
     }
 
-    /** Whether the object's state has no version that may be void, and its next will have none. */
-    public boolean restsOnSavedRecords(ResidentObject resident) {
-        History history = resident.history();
-        return history != null && !history.hasVersions() && !resident.deps().any(saveTracker.unsaved);
-    }
-
     /** The object reflects this record from now on. */
     public void saw(ResidentObject resident, long stamp) {
         resident.setDeps(resident.deps().with(resident.shard, stamp));

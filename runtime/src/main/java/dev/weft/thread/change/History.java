@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An object's last written state, with what it takes to undo the versions that depend on records not known to be saved.
- * Immutable, but that a large state's bytes may be overwritten by the write that replaces it. So nobody else keeps
- * them.
+ * Immutable.
  *
  * <p>Stored as the state, then each version's dependencies and patch, oldest first, then the length of those in four
  * bytes.
@@ -45,11 +44,6 @@ public record History(byte[] state, Version[] versions, int versionBytes, Deps r
             Deps.readStored(in);
             return in.bytes();
         }
-    }
-
-    /** What follows a stored state that has no versions. */
-    public static byte[] noVersions() {
-        return new byte[Integer.BYTES];
     }
 
     private static final Scratch SCRATCH = new Scratch();

@@ -1,6 +1,5 @@
 package dev.weft.thread.save;
 
-import dev.weft.model.StateEdit;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -122,20 +121,16 @@ public final class Saves {
         return existed;
     }
 
-    /**
-     * For the saver: the live state, with everybody's changes. Or else the last state, and an edit to it in the object.
-     */
+    /** For the saver: the live state, with everybody's changes. */
     byte[] whole(ThreadSegment saver, ResidentObject resident) {
         Object body = Objects.requireNonNull(resident.body());
         Snapshots.freeze(saver, resident);
         byte[] last = resident.state();
-        boolean isMidway = last != null && !ContainerUpdates.of(resident).isEmpty();
-        if (last != null && isMidway) {
+        if (last != null && !ContainerUpdates.of(resident).isEmpty()) {
             ContainerUpdates.requireReadable(resident);
             ContainerUpdates.requireWhole(resident, app.compare(body, last), Frame.ALL_FIELDS);
         }
-        resident.setEdit(last == null || isMidway ? null : app.edit(body, last));
-        byte[] state = last != null && resident.edit() != null ? last : app.save(body);
+        byte[] state = app.save(body);
         if (resident.frames.anyWatchedOrUnsaved()
                 || (saver.frame() != null && saver.frame().owed() != 0)) {
             try (var _ = local.loop.lock()) {
@@ -168,10 +163,7 @@ public final class Saves {
         try {
             byte[] state = encode(segment, resident, kind);
             Snapshots.thaw(resident);
-            StateEdit edit = resident.edit();
-            if (edit != null && edit.isEmpty()) {
-                edit.apply(true);
-            } else if (edit != null || !Arrays.equals(state, resident.state())) {
+            if (!Arrays.equals(state, resident.state())) {
                 write(segment, resident, state);
             }
             written = true;
@@ -179,7 +171,6 @@ public final class Saves {
                 resident.holdSaved(); // before the next saver looks, or it would leave these fields to this release
             }
         } finally {
-            resident.setEdit(null);
             if (resident.frames.isCovering()) {
                 uncover(resident, written);
             }
@@ -222,8 +213,9 @@ public final class Saves {
             this.segment = segment;
             this.resident = resident;
             this.state = state;
-            boolean isHuge = state != null && state.length > Bytes.HUGE && resident.edit() == null;
-            this.stored = state != null && isHuge ? History.of(state).encode() : null;
+            this.stored = state != null && state.length > Bytes.HUGE
+                    ? History.of(state).encode()
+                    : null;
         }
 
         @Override
@@ -266,13 +258,9 @@ public final class Saves {
         }
 
         private void send() {
-            StateEdit edit = resident.edit();
-            // With no version to undo and nothing left to depend on, nobody needs the last state's bytes any more.
-            boolean isAlone = edit != null && !resident.isBorrowed() && causality.restsOnSavedRecords(resident);
-            byte[] patch = edit != null && isAlone ? edit.patch(History.noVersions()) : null;
-            byte[] next = edit != null ? edit.apply(isAlone) : state;
-            History history = next == null ? null : isAlone ? History.of(next) : causality.nextHistory(resident, next);
-            if (edit == null && history != null && resident.history() != null && !resident.isBorrowed()) {
+            History history = state == null ? null : causality.nextHistory(resident, state);
+            byte[] patch = null;
+            if (history != null && resident.history() != null && !resident.isBorrowed()) {
                 patch = history.patchFrom(resident.history());
             }
             resident.setHistory(history);

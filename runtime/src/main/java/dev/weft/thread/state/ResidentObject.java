@@ -1,7 +1,6 @@
 package dev.weft.thread.state;
 
 import dev.weft.model.Ref;
-import dev.weft.model.StateEdit;
 import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.message.Deps;
@@ -115,10 +114,6 @@ public final class ResidentObject extends Monitor {
     @Nullable
     ThreadSegment saver;
 
-    /** The saver's: what its snapshot changes in the last state, if it has found that without writing all of it. */
-    @Nullable
-    StateEdit edit;
-
     /** While set, no other thread runs in the object. */
     volatile @Nullable ThreadSegment frozenBy;
 
@@ -217,11 +212,6 @@ public final class ResidentObject extends Monitor {
 
     public void setHistory(@Nullable History written) {
         history = written;
-    }
-
-    /** For the saver. */
-    public void setEdit(@Nullable StateEdit found) {
-        edit = found;
     }
 
     /** The body or the monitor may reflect these records from now on. */
@@ -509,10 +499,6 @@ public final class ResidentObject extends Monitor {
 
     public @Nullable ThreadSegment saver() {
         return saver;
-    }
-
-    public @Nullable StateEdit edit() {
-        return edit;
     }
 
     public @Nullable ResidentObject heldBelow() {

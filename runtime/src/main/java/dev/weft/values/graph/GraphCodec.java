@@ -97,12 +97,7 @@ public final class GraphCodec {
         return new PartWriter(newWriter(numbering, listener));
     }
 
-    /** A writer for a caller that leads the walk, and numbers things, itself. */
-    public StepWriter stepWriter(Numbering numbering, WriteListener listener) {
-        return new StepWriter(newWriter(numbering, listener));
-    }
-
-    GraphWriter newWriter(Numbering numbering, @Nullable WriteListener listener) {
+    GraphWriter newWriter(GraphNumbering numbering, @Nullable WriteListener listener) {
         return new GraphWriter(this, codecs, constants, numbering, listener);
     }
 

@@ -7,26 +7,26 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The ordinary numbering: in the order in which a writer meets things. It keeps all of them alive. */
-public final class GraphNumbering implements Numbering {
+/**
+ * Numbers the types, objects and long strings of a graph in the order in which a writer meets them, and keeps them alive.
+ * Each method gives the number, or -1 for a first occurrence, which is written in full.
+ */
+public final class GraphNumbering {
     private final IdentityIndex types = new IdentityIndex();
     private final IdentityIndex objects = new IdentityIndex();
     private @Nullable Map<String, Integer> strings;
 
     GraphNumbering() {}
 
-    @Override
-    public int numberOfType(TypeCodec codec) {
+    int numberOfType(TypeCodec codec) {
         return types.numberOrAdd(codec);
     }
 
-    @Override
-    public int numberOfObject(Object value, TypeCodec codec) {
+    int numberOfObject(Object value) {
         return objects.numberOrAdd(value);
     }
 
-    @Override
-    public int numberOfString(String text) {
+    int numberOfString(String text) {
         if (strings == null) {
             strings = new HashMap<>();
         }

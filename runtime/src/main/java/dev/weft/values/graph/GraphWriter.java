@@ -51,7 +51,7 @@ final class GraphWriter implements WriteContext {
     private final GraphCodec graphs;
     private final CodecRegistry codecs;
     private final ConstantFinder constants;
-    private final Numbering numbering;
+    private final GraphNumbering numbering;
     private final @Nullable WriteListener listener;
     private final WalkNode root = new WalkNode(null);
 
@@ -71,7 +71,6 @@ final class GraphWriter implements WriteContext {
     private boolean isDetached;
 
     private int objectCount;
-    private int lastHead;
     private long queuePlaces;
 
     /** An object that keeps hashes refers to one that was written before it, and so without them. */
@@ -86,7 +85,7 @@ final class GraphWriter implements WriteContext {
             GraphCodec graphs,
             CodecRegistry codecs,
             ConstantFinder constants,
-            Numbering numbering,
+            GraphNumbering numbering,
             @Nullable WriteListener listener) {
         this.graphs = graphs;
         this.codecs = codecs;
@@ -160,7 +159,7 @@ final class GraphWriter implements WriteContext {
             }
             top.begun = 1;
             // The body takes number 0 under another identity: a field that holds it holds a reference.
-            numberOf(RootsCodec.INSTANCE, codec);
+            numberOf(RootsCodec.INSTANCE);
             if (listener != null) {
                 listener.value(body, out.size());
             }
@@ -202,60 +201,16 @@ final class GraphWriter implements WriteContext {
         unrepeatableIf(keys != null || carried != null || untried != null);
     }
 
-    // For a StepWriter, which describes these
-
-    void beginSteps(Out to) {
-        begin(to, Purpose.STATE, Hashes.ALL, TypeCodec.NO_PARTS);
-    }
-
-    WalkNode openBody(Object body) {
-        ObjectCodec codec = codecs.ofBody(body.getClass());
-        unrepeatableIf(codec.mayLoseTransients() || codec.forValue(body) != codec);
-        numberOf(body, codec);
-        open(body, codec);
-        unrepeatableIf(top == root);
-        return top;
-    }
-
-    @Nullable
-    WalkNode openPart(@Nullable Object value) {
-        WalkNode outer = top;
-        write(value);
-        need(0);
-        return top == outer ? null : top;
-    }
-
-    void finishPart() {
-        walkTo(top);
-        leave();
-    }
-
-    void enter(Object value, TypeCodec codec) {
-        top = top.child().begin(codec, value, TypeCodec.NO_PARTS);
-    }
-
-    void leave() {
-        top = Objects.requireNonNull(top.parent());
-    }
-
-    int lastHead() {
-        return lastHead;
-    }
-
     // The walk
 
     private void walk() {
-        walkTo(root);
-    }
-
-    private void walkTo(WalkNode last) {
         while (true) {
             WalkNode node = top;
             if (node.begun < node.parts().length) {
                 write(node.parts()[node.begun++]);
                 need(0);
-            } else if (node != last) {
-                leave();
+            } else if (node != root) {
+                top = Objects.requireNonNull(node.parent());
             } else {
                 return;
             }
@@ -288,7 +243,7 @@ final class GraphWriter implements WriteContext {
         if (purpose == Purpose.CALL && codec.isJdkObject() && isBare() && MeetingPlaces.includes(value.getClass())) {
             throw MeetingPlaces.refusal(value.getClass());
         }
-        int number = codec.hasIdentity() ? numberOf(value, codec) : -1;
+        int number = codec.hasIdentity() ? numberOf(value) : -1;
         if (number >= 0) {
             out.u8(Tag.SAME_OBJECT).varint(number);
             lacksHashes |= hashes == Hashes.KEPT && number < top.keeper;
@@ -310,8 +265,8 @@ final class GraphWriter implements WriteContext {
     }
 
     /** Negative if the object is met for the first time. */
-    private int numberOf(Object value, TypeCodec codec) {
-        int number = numbering.numberOfObject(value, codec);
+    private int numberOf(Object value) {
+        int number = numbering.numberOfObject(value);
         objectCount += number < 0 ? 1 : 0;
         return number;
     }
@@ -400,7 +355,6 @@ final class GraphWriter implements WriteContext {
     /** Writes what comes between the value's type and its parts, and returns those. */
     @Nullable
     Object[] writeHead(Object value, TypeCodec codec) {
-        lastHead = out.size();
         if (codec instanceof ArrayCodec array && !(value instanceof Object[])) {
             // Its length is known, so a long head need not move up.
             long length = (long) Array.getLength(value) * array.width();

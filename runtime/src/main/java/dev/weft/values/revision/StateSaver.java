@@ -52,11 +52,6 @@ public final class StateSaver {
         }
     }
 
-    /** The bytes that {@link #save} last gave for the body may be overwritten, so nothing must build on them. */
-    public void forget(Object body) {
-        cache.take(body);
-    }
-
     private Revision.@Nullable LastSave revise(RevisionCache.Entry entry) {
         Revision.LastSave old = entry.last;
         // Its numbering holds on to all that has ever been in the state.

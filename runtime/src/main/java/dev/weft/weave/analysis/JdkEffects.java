@@ -62,9 +62,6 @@ public final class JdkEffects {
             java/lang/reflect/(Field|Array)|java/lang/invoke/VarHandle|(sun|jdk/internal)/misc/Unsafe|\
             java/util/concurrent/atomic/\\w*Updater""");
 
-    private static final Set<String> BY_KEY =
-            Names.words("add put putIfAbsent remove replace merge compute computeIfAbsent computeIfPresent");
-
     private static final ClassDesc SEGMENT = ClassDesc.of("java.lang.foreign.MemorySegment");
 
     private static final ClassDesc PACKET = ClassDesc.of("java.net.DatagramPacket");
@@ -200,13 +197,6 @@ public final class JdkEffects {
     /** Whether the method takes a supplier of containers to fill, which need not be new nor become its result. */
     public static boolean fillsSupplied(String owner, MethodTypeDesc type) {
         return owner.startsWith("java/util/stream/") && type.descriptorString().matches(".*/function/Supplier;.*\\).*");
-    }
-
-    /** Whether a hash map's or a hash set's method of this shape changes only the entry of its first argument. */
-    public static boolean changesByKey(String method, MethodTypeDesc type) {
-        return BY_KEY.contains(method)
-                && type.parameterCount() > 0
-                && type.parameterType(0).equals(ConstantDescs.CD_Object);
     }
 
     /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */

@@ -73,9 +73,6 @@ final class ChangeSites {
 
     private final List<Integer> inLocals = new ArrayList<>();
 
-    /** The local that has the key under which the call in hand changes its receiver, or -1. */
-    private int keyLocal = -1;
-
     /** Whether this is a constructor that may give its object away before it has stored into it for the last time. */
     private final boolean leaksThis;
 
@@ -146,16 +143,12 @@ final class ChangeSites {
         }
         for (int local : inLocals) {
             site.code.aload(local);
-            if (keyLocal >= 0) {
-                site.code.aload(keyLocal);
-            }
-            site.hook(keyLocal >= 0 ? "changedKey" : "changed");
+            site.hook("changed");
         }
         if (changesUnknown) {
             site.hook("changingUnknown");
         }
         changesUnknown = false;
-        keyLocal = -1;
         onStack = false;
         keepsResult = false;
         inLocals.clear();
@@ -435,20 +428,13 @@ final class ChangeSites {
             return;
         }
         int[] slots = site.storeArguments(type);
-        if (operands.equals(List.of(new Operand(-1, BY_CALL)))
-                && JdkEffects.changesByKey(call.name().stringValue(), type)) {
-            keyLocal = slots[0];
-        }
         for (Operand operand : operands) {
             if (operand.index < 0) {
                 site.code.dup();
             } else {
                 site.code.aload(slots[operand.index]);
             }
-            if (keyLocal >= 0) {
-                site.code.aload(keyLocal);
-            }
-            site.hook(keyLocal >= 0 ? "changingKey" : operand.hook);
+            site.hook(operand.hook);
             if (!ONLY_BEFORE.contains(operand.hook)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());

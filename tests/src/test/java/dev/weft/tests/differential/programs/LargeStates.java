@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A large state is saved from reports of what has changed. Each way to change it is the last before a failover. */
+/** A large state is saved by comparing it with its last save. Each way to change it is the last before a failover. */
 public final class LargeStates {
     private static final int WAYS = 30;
 
@@ -191,7 +191,7 @@ public final class LargeStates {
         }
     }
 
-    /** What the round before left. The object is tracked once this returns. */
+    /** What the round before left. */
     private static int begin(Ledger ledger) {
         int digest = ledger.digest();
         ledger.save();

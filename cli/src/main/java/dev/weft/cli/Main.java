@@ -37,6 +37,7 @@ import dev.weft.member.HeapKeeper;
 import dev.weft.member.JvmPriorities;
 import dev.weft.membership.client.AdminException;
 import dev.weft.model.Address;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -130,8 +131,20 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .registerConverter(Address.class, Main::address)
+                .registerConverter(Path.class, Main::path)
                 .setParameterExceptionHandler(Main::explainUsage)
                 .setExecutionExceptionHandler(Main::explainFailure);
+    }
+
+    /** The JVM turns what its locale cannot decode into U+FFFD, and would then use a file of another name. */
+    private static Path path(String text) {
+        String whole = text.startsWith("/") ? text : System.getProperty("user.dir") + "/" + text;
+        if (whole.contains("\uFFFD")) {
+            throw new CommandLine.TypeConversionException(
+                    whole + " has characters that the locale's encoding, " + System.getProperty("native.encoding")
+                            + ", lacks; set LC_ALL to one that has them, such as C.UTF-8");
+        }
+        return Path.of(text);
     }
 
     private static Address address(String text) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Membership;
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.client.MembershipClient;
@@ -221,14 +222,16 @@ class RealControllersTest {
 
     /** Thread IDs are made of incarnations, and a backup may hold some. A tool repeats a command that gets no answer. */
     @Test
-    void goingOnFromABackupRaisesIncarnationsOnceHoweverOftenItIsAsked() {
-        admin.goOnFrom(1_000_000, 7, LIMIT);
+    void beginningARestoreRaisesIncarnationsOnceHoweverOftenItIsAsked() {
+        Restoration begun = new Restoration(1, Restoration.Stage.CHECKING, 5, 6);
+        admin.restore(begun, 1_000_000, 7, LIMIT);
         long incarnation = awaitSettled().members().getFirst().incarnation();
         assertThat(incarnation).isGreaterThan(1_000_000);
 
-        admin.goOnFrom(1_000_000, 7, LIMIT);
+        admin.restore(begun, 1_000_000, 7, LIMIT);
         assertThat(awaitSettled().members().getFirst().incarnation()).isEqualTo(incarnation);
         assertThat(expulsions).hasValue(1);
+        admin.restore(new Restoration(2, Restoration.Stage.NONE, 5, 6), 1_000_000, 7, LIMIT);
     }
 
     @Test

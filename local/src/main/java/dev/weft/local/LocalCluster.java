@@ -2,6 +2,7 @@ package dev.weft.local;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.os.ProcessStat;
+import dev.weft.membership.Restoration;
 import dev.weft.weave.AppCode;
 import java.io.File;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Three controllers and some nodes on this machine's loopback, with everything in one folder. Nothing here restarts a
@@ -48,7 +50,10 @@ public final class LocalCluster implements AutoCloseable {
         this.progress = new Progress(progress);
     }
 
-    /** Starts whatever is not running, and returns when the cluster is ready. If it fails, it stops what it started. */
+    /**
+     * Starts whatever is not running, and returns when the cluster is ready, or only awaits the end of a restore. If it
+     * fails, it stops what it started.
+     */
     public static LocalCluster up(Path dir, ClusterSpec spec, Lifetime lifetime, Consumer<String> progress)
             throws InterruptedException {
         // Refuses a missing or broken jar, or more nodes than fit, before anything is written.
@@ -212,14 +217,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Optional<String> whyNotReady() {
-        try (Readiness readiness = new Readiness(config())) {
+        try (Readiness readiness = new Readiness(this::config)) {
             return readiness.whyNot(processes());
         }
     }
 
     /** Throws, with what is missing, if the cluster is not ready in time. */
     public void awaitReady(Duration limit) throws InterruptedException {
-        awaitReady(limit, List.of());
+        await(limit, List.of(), Optional::isEmpty);
     }
 
     /**
@@ -239,6 +244,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<LocalProcess> startAll(List<LocalProcess> wanted, boolean untilReady) throws InterruptedException {
+        var _ = config(); // refuses a copy that is not yet a cluster of its own
         List<Launch> launches = new CopyOnWriteArrayList<>();
         Runnable undo =
                 () -> killUninterruptibly(launches.stream().map(Launch::process).toList());
@@ -265,9 +271,13 @@ public final class LocalCluster implements AutoCloseable {
                         + " are up");
             }
             if (untilReady) {
-                awaitReady(START_LIMIT, launches);
+                await(START_LIMIT, launches, why -> why.isEmpty() || why.get().equals(Restoration.UNDER_WAY));
             }
             unlessDone.cancel();
+        }
+        if (lifetime == Lifetime.DETACHED) {
+            // They have their ports now, and another command may have to start them again while this one runs.
+            launches.forEach(launch -> ports.release(launch.process().address().port()));
         }
         return launches.stream().map(Launch::process).toList();
     }
@@ -320,12 +330,13 @@ public final class LocalCluster implements AutoCloseable {
         return command;
     }
 
-    private void awaitReady(Duration limit, List<Launch> mustLive) throws InterruptedException {
+    private void await(Duration limit, List<Launch> mustLive, Predicate<Optional<String>> enough)
+            throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
-        try (Readiness readiness = new Readiness(config())) {
+        try (Readiness readiness = new Readiness(this::config)) {
             while (true) {
                 Optional<String> why = readiness.whyNot(processes());
-                if (why.isEmpty()) {
+                if (enough.test(why)) {
                     return;
                 }
                 mustLive.forEach(Launch::requireAlive);

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -50,17 +51,28 @@ public final class Ports implements AutoCloseable {
         }
     }
 
-    public synchronized int reserveAny() {
+    public int reserveAny() {
+        return reserveAnyBut(Set.of());
+    }
+
+    synchronized int reserveAnyBut(Set<Integer> avoided) {
         if (candidates.isEmpty()) {
             candidates.addAll(nonEphemeralInRandomOrder());
         }
         for (Integer port; (port = candidates.poll()) != null; ) {
-            if (!held.containsKey(port) && tryReserve(port)) {
+            if (!avoided.contains(port) && !held.containsKey(port) && tryReserve(port)) {
                 return port;
             }
         }
         throw new UserError("no port from " + LOWEST + " up is free outside the ephemeral range;"
                 + " stop another cluster, or narrow net.ipv4.ip_local_port_range");
+    }
+
+    synchronized void release(int port) {
+        DatagramSocket reservation = held.remove(port);
+        if (reservation != null) {
+            reservation.close();
+        }
     }
 
     private static List<Integer> nonEphemeralInRandomOrder() {

@@ -2,11 +2,14 @@ package dev.weft.local;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
+import dev.weft.config.FolderHome;
 import dev.weft.model.Address;
 import dev.weft.weave.AppCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Makes a folder ready for {@code cluster up}: new, stopped, or partly running. The caller holds its lock. */
 record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
@@ -18,6 +21,7 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
                 && (ClusterConfig.exists(folder.dir())
                         || Files.exists(folder.dir().resolve("data")));
         folder.write((made ? resume(folder.read()) : create()).grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
+        FolderHome.claim(folder.dir());
     }
 
     private Roster create() throws IOException {
@@ -58,15 +62,17 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
         return onFreePorts(installed);
     }
 
-    /** Whoever has the old ports may be a copy of this cluster, so new ports come with new keys: the two never mix. */
+    /** A copy leaves the ports to its original. New ports come with new keys, so that the two never mix. */
     private Roster onFreePorts(Roster roster) throws IOException {
-        ClusterConfig old = ClusterConfig.load(folder.dir());
-        if (old.controllers().equals(roster.controllerAddresses())
+        ClusterConfig old = ClusterConfig.loadEvenIfCopied(folder.dir());
+        if (!FolderHome.isCopy(folder.dir())
+                && old.controllers().equals(roster.controllerAddresses())
                 && roster.entries().stream().allMatch(entry -> ports.tryReserve(entry.port()))) {
             return roster;
         }
+        Set<Integer> taken = roster.entries().stream().map(Roster.Entry::port).collect(Collectors.toSet());
         Roster moved = roster.withEntries(roster.entries().stream()
-                .map(entry -> entry.onPort(ports.reserveAny()))
+                .map(entry -> entry.onPort(ports.reserveAnyBut(taken)))
                 .toList());
         List<Address> controllers = moved.controllerAddresses();
         Credentials keys = ClusterConfig.create(controllers, old.nodes()).credentials();

@@ -1,6 +1,7 @@
 package dev.weft.local;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.membership.Restoration;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.client.AdminException;
 import dev.weft.membership.protocol.ClusterStatus;
@@ -9,26 +10,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the controllers whether the cluster is ready, and checks that they speak of the processes that run now. */
 final class Readiness implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofSeconds(3);
 
-    private final Admin admin;
+    private final Supplier<ClusterConfig> config;
+    private @Nullable Admin admin;
 
-    Readiness(ClusterConfig config) {
-        admin = Admin.connect(config);
+    /** A stopped cluster is not asked, so its folder may be a copy. */
+    Readiness(Supplier<ClusterConfig> config) {
+        this.config = config;
     }
 
+    /** Names a restore only if nothing else is missing. */
     Optional<String> whyNot(List<LocalProcess> processes) {
         for (LocalProcess process : processes) {
             if (process.role() == Role.CONTROLLER && !process.alive()) {
                 return Optional.of(process.name() + " is not running");
             }
         }
+        if (admin == null) {
+            admin = Admin.connect(config.get());
+        }
         try {
             ClusterStatus status = admin.status(LIMIT);
-            return status.whyNotReady().stream().findFirst().or(() -> disagreement(status, processes));
+            return status.whyNotReady().stream()
+                    .filter(why -> !why.equals(Restoration.UNDER_WAY))
+                    .findFirst()
+                    .or(() -> disagreement(status, processes))
+                    .or(() -> status.whyNotReady().stream().findFirst());
         } catch (AdminException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
@@ -52,6 +65,8 @@ final class Readiness implements AutoCloseable {
 
     @Override
     public void close() {
-        admin.close();
+        if (admin != null) {
+            admin.close();
+        }
     }
 }

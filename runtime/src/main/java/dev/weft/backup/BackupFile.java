@@ -1,10 +1,8 @@
 package dev.weft.backup;
 
 import dev.weft.config.PrivateFiles;
-import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
-import dev.weft.placement.ShardMap;
 import dev.weft.timers.WakeUpKey;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -22,7 +20,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -40,18 +37,10 @@ public final class BackupFile implements AutoCloseable {
     private static final byte[] MAGIC = "WEFTBACK".getBytes(StandardCharsets.US_ASCII);
     private static final int BUFFER_BYTES = 1 << 20;
 
-    /** How far the cluster's numbers had got: thread IDs are made of epochs, and fencing tokens of terms. */
-    public record Age(long epoch, int term) {
-        public static Age of(View view) {
-            ShardMap map = view.shards();
-            return new Age(
-                    view.epoch(),
-                    IntStream.range(0, map.count()).map(map::term).max().orElse(0));
-        }
-    }
-
     /** Stays open, so that what is read is the file that was checked. */
     private final FileChannel channel;
+
+    private long fingerprint;
 
     private BackupFile(FileChannel channel) {
         this.channel = channel;
@@ -59,7 +48,7 @@ public final class BackupFile implements AutoCloseable {
 
     /**
      * Writes what the source passes on, and returns how many objects that was. The file appears whole or not at all,
-     * and only its owner may read it.
+     * replaces none, and only its owner may read it.
      */
     public static long write(Path file, Age age, Consumer<Consumer<SavedState>> source) throws IOException {
         Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
@@ -67,7 +56,7 @@ public final class BackupFile implements AutoCloseable {
         draft.toFile().deleteOnExit();
         try (OutputStream to = Files.newOutputStream(draft)) {
             long objects = write(to, age, source);
-            PrivateFiles.publish(draft, file);
+            PrivateFiles.publishNew(draft, file);
             return objects;
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
@@ -132,11 +121,18 @@ public final class BackupFile implements AutoCloseable {
                         + VERSION + "; use the Weft that wrote it, or a later one");
             }
             in.skipNBytes(body);
-            if ((int) checksum.getValue() == in.readInt()) {
+            long sum = checksum.getValue();
+            if ((int) sum == in.readInt()) {
+                fingerprint = body << Integer.SIZE | sum;
                 return;
             }
         }
         throw new IllegalArgumentException(file + " is cut short or damaged; copy it again, or use another backup");
+    }
+
+    /** Its length and its checksum, which tell it from another backup. */
+    public long fingerprint() {
+        return fingerprint;
     }
 
     public Age age() throws IOException {

@@ -1,21 +1,19 @@
 package dev.weft.backup;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
+import dev.weft.model.SavedState;
 import dev.weft.thread.SavedStates;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.Out;
-import dev.weft.wire.Writable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sorts a backup's objects into pages for the shards that the cluster has, and sends several pages at once. Timers'
- * wake-ups follow once every object is saved, so that no timer finds only some of the objects.
- */
+/** Sorts a backup's objects and their timers' wake-ups into pages for the cluster's shards, and sends several at once. */
 public final class Restore {
     private static final int BUFFERED_BYTES = 16 << 20;
     private static final int MOST_PAGE_BYTES = 128 << 10;
@@ -27,7 +25,7 @@ public final class Restore {
     private final Semaphore room = new Semaphore(PAGES_AT_ONCE);
     private volatile @Nullable Throwable failure;
     private final ObjIntConsumer<byte[]> sender;
-    private long entries;
+    private long objects;
 
     private Restore(int shards, ObjIntConsumer<byte[]> sender) {
         this.sender = sender;
@@ -37,22 +35,18 @@ public final class Restore {
     }
 
     /** Returns how many objects there were, once all are saved. A failure is an IllegalStateException. */
-    public static long run(BackupFile backup, SavedStates cluster) throws IOException {
-        Restore objects = new Restore(cluster.shards(), (page, shard) -> cluster.add(shard, page));
+    public static long run(BackupFile backup, SavedStates cluster, Restoration filling) throws IOException {
+        Restore restore = new Restore(cluster.shards(), (page, shard) -> cluster.add(filling, shard, page));
         backup.forEach(saved -> {
             if (!WakeUpKey.isOne(saved.ref())) {
-                objects.add(saved.ref(), saved);
+                restore.add(saved.ref(), saved);
+                restore.objects++;
+            } else if (!saved.ref().equals(WakeUpKey.FLAG)) {
+                restore.add(WakeUpKey.of(saved.ref()).object(), saved);
             }
         });
-        objects.finish();
-        Restore wakeUps = new Restore(cluster.shards(), (page, shard) -> cluster.addWakeUps(shard, page));
-        backup.forEach(saved -> {
-            if (WakeUpKey.isOne(saved.ref()) && !saved.ref().equals(WakeUpKey.FLAG)) {
-                wakeUps.add(WakeUpKey.of(saved.ref()).object(), saved.ref());
-            }
-        });
-        wakeUps.finish();
-        return objects.entries;
+        restore.finish();
+        return restore.objects;
     }
 
     private void finish() {
@@ -64,10 +58,9 @@ public final class Restore {
         await(PAGES_AT_ONCE);
     }
 
-    private void add(Ref object, Writable entry) {
+    private void add(Ref object, SavedState entry) {
         int shard = object.shard(pages.length);
         entry.write(pages[shard]);
-        entries++;
         if (pages[shard].size() >= pageBytes) {
             flush(shard);
         }

@@ -46,8 +46,18 @@ public record ClusterConfig(UUID id, List<Address> controllers, int nodes, int s
         return Files.exists(dir.resolve(ConfigFiles.SETTINGS));
     }
 
-    /** Throws {@link ConfigException} if a file is missing, damaged or open to other users. */
+    /** Throws {@link ConfigException} if a file is missing, damaged or open to other users, or names another's cluster. */
     public static ClusterConfig load(Path dir) {
+        ClusterConfig config = loadEvenIfCopied(dir);
+        if (FolderHome.isCopy(dir)) {
+            throw new ConfigException(dir + " is a copy of a local cluster's folder, and still has the original's ports"
+                    + " and keys; give it its own with `weft cluster up`, or use the original's folder");
+        }
+        return config;
+    }
+
+    /** For giving a {@linkplain FolderHome copy} ports and keys of its own. */
+    public static ClusterConfig loadEvenIfCopied(Path dir) {
         return ConfigFiles.load(dir);
     }
 

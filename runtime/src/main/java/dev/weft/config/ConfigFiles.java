@@ -4,11 +4,14 @@ import dev.weft.model.Address;
 import dev.weft.wire.Bytes;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,9 +38,29 @@ final class ConfigFiles {
     private ConfigFiles() {}
 
     static void save(ClusterConfig config, Path dir) {
+        requireNone(dir);
+        Path lock = dir.resolve("cluster.lock");
+        try {
+            PrivateFiles.createFolder(dir);
+            try (FileChannel file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileLock _ = file.lock()) {
+                // Whoever locks a later file of that name finds the settings, since this one goes only after them.
+                requireNone(dir);
+                writeAll(config, dir);
+                Files.deleteIfExists(lock);
+            }
+        } catch (IOException e) {
+            throw new ConfigException("cannot write to " + dir + " (" + e + "); choose a folder that you may write", e);
+        }
+    }
+
+    private static void requireNone(Path dir) {
         if (ClusterConfig.exists(dir)) {
             throw new ConfigException(dir + " already holds a cluster; choose another folder");
         }
+    }
+
+    private static void writeAll(ClusterConfig config, Path dir) throws IOException {
         Credentials credentials = config.credentials();
         String controllers =
                 config.controllers().stream().map(Address::toString).collect(Collectors.joining(","));
@@ -54,18 +77,13 @@ final class ConfigFiles {
                 "checksum." + AUTHORITY + "=" + checksum(credentials.authorityPem()),
                 "checksum." + CERTIFICATE + "=" + checksum(credentials.certificatePem()),
                 "checksum." + KEY + "=" + checksum(credentials.keyPem()));
-        try {
-            PrivateFiles.createFolder(dir);
-            write(dir, SECRET, credentials.secretHex());
-            write(dir, AUTHORITY, credentials.authorityPem());
-            write(dir, CERTIFICATE, credentials.certificatePem());
-            write(dir, KEY, credentials.keyPem());
-            write(dir, TOKEN, Issuer.randomHex());
-            write(dir, DISPATCHER_TOKEN, Issuer.randomHex());
-            write(dir, SETTINGS, settings);
-        } catch (IOException e) {
-            throw new ConfigException("cannot write to " + dir + " (" + e + "); choose a folder that you may write", e);
-        }
+        write(dir, SECRET, credentials.secretHex());
+        write(dir, AUTHORITY, credentials.authorityPem());
+        write(dir, CERTIFICATE, credentials.certificatePem());
+        write(dir, KEY, credentials.keyPem());
+        write(dir, TOKEN, Issuer.randomHex());
+        write(dir, DISPATCHER_TOKEN, Issuer.randomHex());
+        write(dir, SETTINGS, settings);
     }
 
     static ClusterConfig load(Path dir) {

@@ -49,10 +49,21 @@ public final class PrivateFiles {
         publish(draft, file);
     }
 
-    /** Gives a finished file its name in the same folder, durably. */
+    /** Gives a finished file its name in the same folder, durably. It takes the place of any that has that name. */
     public static void publish(Path draft, Path file) throws IOException {
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        syncName(file);
+    }
+
+    /** Gives a finished file a second name in the same folder, durably, or throws FileAlreadyExistsException. */
+    public static void publishNew(Path draft, Path file) throws IOException {
+        sync(draft);
+        Files.createLink(file, draft); // a move cannot both test the name and take it
+        syncName(file);
+    }
+
+    private static void syncName(Path file) throws IOException {
         sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
     }
 

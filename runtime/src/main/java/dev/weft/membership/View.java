@@ -50,6 +50,10 @@ public interface View {
         return false;
     }
 
+    default Restoration restoration() {
+        return Restoration.NEVER;
+    }
+
     ShardMap shards();
 
     /** One incarnation of a node or a client. Clients listen too, for interrupts, joins and the fate of threads. */

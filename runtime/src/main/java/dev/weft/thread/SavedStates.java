@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.placement.ShardMap;
@@ -13,6 +14,7 @@ import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -65,16 +67,11 @@ public final class SavedStates {
     }
 
     /**
-     * Adds a page of one shard's objects, and returns when they are saved. Throws {@link RefusedError} rather than
-     * replace an object.
+     * Adds a page of one shard's objects and wake-ups, and returns when they are saved. Throws {@link RefusedError} if the
+     * restore has gone past that step.
      */
-    public void add(int shard, byte[] page) {
-        ask(Op.IMPORT, shard, page);
-    }
-
-    /** Adds wake-ups of one shard's objects, and returns when they are saved. Timers may fire from then on. */
-    public void addWakeUps(int shard, byte[] keys) {
-        ask(Op.KEEP_WAKE_UPS, shard, keys);
+    public void add(Restoration filling, int shard, byte[] page) {
+        ask(Op.IMPORT, shard, new Out().varint(filling.step()).bytes(page).toBytes());
     }
 
     private void cut() {

@@ -82,6 +82,11 @@ final class WakeUps implements TimerHost {
     }
 
     @Override
+    public boolean isRestoring() {
+        return local.view().restoration().isUnderWay();
+    }
+
+    @Override
     public ThreadId start(String name, Consumer<Visit> body) {
         return origin.startInternal(name, segment -> body.accept(new Visitor(segment))).id;
     }

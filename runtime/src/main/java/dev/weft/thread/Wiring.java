@@ -161,8 +161,7 @@ final class Wiring implements Upcalls {
 
         transfers =
                 new LargeTransfers(loop, local, segments, member -> local.expelled() != null || local.isGone(member));
-        ShardOperations shardOperations =
-                new ShardOperations(local, app, residents, loans, exports, writer, this::wakeUpAdded);
+        ShardOperations shardOperations = new ShardOperations(local, app, exports, writer, this::wakeUpAdded);
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
         Entries entries = new Entries(causality, monitors, unlocked, new BodyMaker(local, app, saves, frames));
         Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer);

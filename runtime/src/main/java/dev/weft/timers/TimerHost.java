@@ -12,6 +12,9 @@ public interface TimerHost {
     /** Under the loop lock. */
     boolean serves(int shard);
 
+    /** Whether no timer may fire, because some objects are yet to be restored. Under the loop lock. */
+    boolean isRestoring();
+
     /** One of that many shares of a served shard's {@linkplain WakeUpKey keys}, its flag among them. Under the loop lock. */
     List<Ref> keys(int shard, int part, int parts);
 

@@ -183,7 +183,7 @@ public final class TimerScheduler {
 
     private void round() {
         nextRound = null;
-        startsLeft = STARTS_PER_ROUND;
+        startsLeft = host.isRestoring() ? 0 : STARTS_PER_ROUND;
         if (services.values().removeIf(service -> !host.serves(service.shard))) {
             forgetUnserved();
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFileTest {
-    private static final BackupFile.Age AGE = new BackupFile.Age(70, 3);
+    private static final Age AGE = new Age(70, 3);
     private static final List<SavedState> OBJECTS = List.of(
             new SavedState(Ref.of("a.Dock", ""), new byte[0]),
             new SavedState(Ref.of("a.Dock", "Zürich"), new byte[] {1, 2, 3}));
@@ -48,6 +49,21 @@ class BackupFileTest {
                 assertThatThrownBy(() -> BackupFile.open(file)).isInstanceOf(IllegalArgumentException.class);
             }
         }
+    }
+
+    /** Shows operator/04. */
+    @Test
+    void aFileThatAppearsMeanwhileIsNotReplaced() throws IOException {
+        Path other = folder.resolve("other");
+        Path file = folder.resolve("backup");
+        Files.writeString(other, "another backup");
+        assertThatThrownBy(() -> BackupFile.write(
+                        file,
+                        AGE,
+                        _ -> assertThat(other.toFile().renameTo(file.toFile())).isTrue()))
+                .isInstanceOf(FileAlreadyExistsException.class);
+        assertThat(file).hasContent("another backup");
+        assertThat(folder.toFile().list()).containsExactly("backup");
     }
 
     @Test

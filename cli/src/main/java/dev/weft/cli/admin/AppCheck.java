@@ -1,50 +1,84 @@
 package dev.weft.cli.admin;
 
 import dev.weft.RefusedError;
+import dev.weft.cli.common.Console;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Threads;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out, changing nothing, whether a new application can take over every saved object from the running one. */
 final class AppCheck {
+    private final Quarantine quarantine = new Quarantine();
+    private long objects;
+    private long untried;
+    private @Nullable Ref firstUntried;
+
     private AppCheck() {}
 
     /**
-     * Returns how many objects were tried. During a roll-out shards move both ways, so the running code must also read
-     * what the new code saves.
+     * Returns the lines of its report. During a roll-out shards move both ways, so the running code must also read what
+     * the new code saves.
      */
-    static long run(ClusterConfig config, AppCode next, List<AppCode> running) throws InterruptedException {
+    static List<String> run(ClusterConfig config, AppCode next, List<AppCode> running) throws InterruptedException {
         List<String> refusals = ((AppLoader) next.loader()).strayHooks();
         if (!refusals.isEmpty()) {
             throw new UserError("nothing was changed, because " + String.join("\n", refusals));
         }
-        try (Tool tool = Tool.join(config, "check-app", next.loader())) {
-            Application after = application(next, tool);
-            List<Application> before =
-                    running.stream().map(code -> application(code, tool)).toList();
-            return Tool.retrying(() -> {
-                long[] objects = {0};
-                tool.states().export(object -> {
-                    if (!WakeUpKey.isOne(object.ref())) {
-                        check(object, after, before);
-                        objects[0]++;
-                    }
-                });
-                return objects[0];
-            });
+        try (Tool tool = Tool.join(config, "check-app")) {
+            return Tool.retrying(() -> new AppCheck().checkAll(tool, next, running));
         }
     }
 
-    private static Application application(AppCode code, Tool tool) {
-        return new ObjectSpace(code.loader(), tool.threads(), "check-app").application();
+    private List<String> checkAll(Tool tool, AppCode next, List<AppCode> running) {
+        Threads threads = quarantine.around(tool.threads());
+        try (ObjectSpace after = space(next, threads)) {
+            after.install();
+            List<Application> before = running.stream()
+                    .map(code -> space(code, threads).application())
+                    .toList();
+            tool.states().export(object -> {
+                if (!WakeUpKey.isOne(object.ref())) {
+                    count(object, after.application(), before);
+                }
+            });
+        }
+        return untried == 0
+                ? List.of("The new code can take over all " + Console.count(objects, "object") + ".")
+                : List.of(
+                        "The new code can take over " + (objects - untried) + " of " + Console.count(objects, "object")
+                                + ".",
+                        "The other " + untried + ", such as " + firstUntried
+                                + ", could not be tried to the end: loading them"
+                                + " uses other shared objects, which a check must not do. Their nodes check them as they load them.");
+    }
+
+    private static ObjectSpace space(AppCode code, Threads threads) {
+        return new ObjectSpace(code.loader(), threads, "check-app");
+    }
+
+    private void count(SavedState object, Application after, List<Application> before) {
+        UserError unfit = null;
+        try {
+            check(object, after, before);
+        } catch (UserError e) {
+            unfit = e;
+        }
+        objects++;
+        if (quarantine.takeRefusal()) {
+            firstUntried = untried++ == 0 ? object.ref() : firstUntried;
+        } else if (unfit != null) {
+            throw unfit;
+        }
     }
 
     private static void check(SavedState object, Application after, List<Application> before) {

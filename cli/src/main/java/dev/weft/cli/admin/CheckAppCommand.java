@@ -1,7 +1,6 @@
 package dev.weft.cli.admin;
 
 import dev.weft.cli.common.AppOption;
-import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.local.UserError;
 import dev.weft.weave.AppCode;
@@ -37,8 +36,7 @@ public final class CheckAppCommand implements Callable<Integer> {
         List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
         AppCode next = app.load();
         warnOfContestedFields(next);
-        long objects = AppCheck.run(dir.config(), next, running);
-        System.out.println("The new code can take over all " + Console.count(objects, "object") + ".");
+        AppCheck.run(dir.config(), next, running).forEach(System.out::println);
         return 0;
     }
 

@@ -30,6 +30,7 @@ public final class DrainCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Duration limit = deadline.duration();
         ClusterConfig config = dir.config();
+        RollTurn.leaveToOperator(dir.path, nodes);
         try (Admin admin = Admin.connect(config)) {
             if (cancel) {
                 for (String node : nodes) {

@@ -24,7 +24,6 @@ import picocli.CommandLine.Mixin;
         name = "roll",
         description = "Restarts every process in turn, on this application and this Weft, while the cluster serves.")
 public final class RollCommand implements Callable<Integer> {
-    private static final Duration READY_LIMIT = Duration.ofMinutes(10);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int LEAST_NODES = 3;
 
@@ -42,6 +41,18 @@ public final class RollCommand implements Callable<Integer> {
         Duration drainLimit = deadline.duration();
         AppCode next = app.load();
         LocalCluster cluster = dir.localCluster();
+        try (RollTurn turn = RollTurn.take(cluster)
+                .orElseThrow(() -> new UserError(
+                        "another `weft cluster roll` is at work on " + cluster.dir() + "; wait until it has ended"))) {
+            turn.clearUp();
+            roll(cluster, turn, next, drainLimit);
+        }
+        System.out.println("Every process in " + cluster.dir() + " has been restarted on the new code.");
+        return 0;
+    }
+
+    private void roll(LocalCluster cluster, RollTurn turn, AppCode next, Duration drainLimit)
+            throws InterruptedException {
         cluster.whyNotReady().ifPresent(why -> {
             throw new UserError("the cluster must be ready before it is rolled, but " + why);
         });
@@ -54,15 +65,14 @@ public final class RollCommand implements Callable<Integer> {
             }
             List<AppCode> running =
                     cluster.installedApps().stream().map(AppCode::load).toList();
-            Console.say("the new code can take over all "
-                    + Console.count(AppCheck.run(cluster.config(), next, running), "object"));
+            AppCheck.run(cluster.config(), next, running).forEach(Console::say);
             cluster.installApp(app.jars);
             rollControllers(cluster, admin, status.leader());
             try (Tool tool = Tool.join(cluster.config(), "roll")) {
                 Drain drain = new Drain(admin, tool, drainLimit);
                 Optional<LocalProcess> console = cluster.console().filter(LocalProcess::alive);
                 for (MemberInfo node : nodes) {
-                    rollNode(cluster, admin, drain, node);
+                    rollNode(cluster, turn, drain, node);
                 }
                 if (console.isPresent()) {
                     drain.awaitIdle(Names.ofConsole(console.get().pid()));
@@ -71,8 +81,6 @@ public final class RollCommand implements Callable<Integer> {
             }
             cluster.removeEarlierApps();
         }
-        System.out.println("Every process in " + cluster.dir() + " has been restarted on the new code.");
-        return 0;
     }
 
     /** The leader goes last, so that there is one election. */
@@ -86,29 +94,35 @@ public final class RollCommand implements Callable<Integer> {
             restart(cluster, name);
             // Until the others hear from the new process, "ready" speaks of the old one.
             long pid = cluster.process(name).pid();
-            while (admin.awaitReady(READY_LIMIT).controllers().get(index).pid() != pid) {
+            while (admin.awaitReady(RollTurn.READY_LIMIT)
+                            .controllers()
+                            .get(index)
+                            .pid()
+                    != pid) {
                 Thread.sleep(POLL);
             }
         }
     }
 
     /** A node that an operator has drained stays so. Any other is taken back, also if the command is stopped. */
-    private static void rollNode(LocalCluster cluster, Admin admin, Drain drain, MemberInfo node)
+    private static void rollNode(LocalCluster cluster, RollTurn turn, Drain drain, MemberInfo node)
             throws InterruptedException {
         String name = node.profile().name();
-        try (Undo takeBack = new Undo(() -> admin.undrain(name, Tool.ANSWER_LIMIT))) {
-            if (node.draining()) {
-                takeBack.cancel();
+        try (Undo takeBack = new Undo(turn::takeBack)) {
+            if (!node.draining()) {
+                takeBack.unlessUndone(() -> turn.beforeDraining(name));
             }
             Console.say("draining " + name);
             drain.run(List.of(name));
             restart(cluster, name);
-            cluster.awaitReady(READY_LIMIT);
+            cluster.awaitReady(RollTurn.READY_LIMIT);
         }
-        cluster.awaitReady(READY_LIMIT);
+        cluster.awaitReady(RollTurn.READY_LIMIT);
     }
 
+    /** Something else may have failed since the last step, and a second loss could stop the cluster. */
     private static void restart(LocalCluster cluster, String name) throws InterruptedException {
+        cluster.awaitReady(RollTurn.READY_LIMIT);
         Console.say("restarting " + name);
         cluster.stop(name);
         cluster.start(name);

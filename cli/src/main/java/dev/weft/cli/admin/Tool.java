@@ -35,14 +35,13 @@ final class Tool implements AutoCloseable {
     }
 
     static Tool join(ClusterConfig config, String name) {
-        return join(config, name, Tool.class.getClassLoader());
-    }
-
-    /** The classes need not be the nodes'. */
-    static Tool join(ClusterConfig config, String name, ClassLoader classes) {
         Address address = new Address(Hosts.facing(config), 0);
         MemberOptions options = MemberOptions.client(
-                config, name, Hosts.defaultMachine(address.host()), address, new AppCode(classes, ""));
+                config,
+                name,
+                Hosts.defaultMachine(address.host()),
+                address,
+                new AppCode(Tool.class.getClassLoader(), ""));
         Member member = Serving.start(name, () -> Member.start(options));
         Serving.atExit(member::close);
         return Serving.start(name, () -> {

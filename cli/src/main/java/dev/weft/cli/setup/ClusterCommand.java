@@ -1,6 +1,7 @@
 package dev.weft.cli.setup;
 
 import dev.weft.cli.admin.RollCommand;
+import dev.weft.cli.admin.RollTurn;
 import dev.weft.cli.common.AppOption;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
@@ -8,6 +9,8 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
+import dev.weft.local.UserError;
+import dev.weft.membership.Restoration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +70,11 @@ public final class ClusterCommand {
         ClusterSpec spec = ClusterSpec.of(nodes, app.jars).withMachines(machines);
         Console.say("starting " + Console.count(nodes, "node") + " and the controllers");
         LocalCluster cluster = LocalCluster.up(dir.path, spec, Lifetime.DETACHED, Console::say);
+        if (cluster.whyNotReady().filter(Restoration.UNDER_WAY::equals).isPresent()) {
+            cluster.startConsole();
+            throw new UserError("the cluster runs, but serves nothing: " + Restoration.UNDER_WAY);
+        }
+        RollTurn.clearUp(cluster);
         System.out.println("The cluster in " + cluster.dir() + " is ready, with " + Console.count(nodes, "node") + ".");
         System.out.println("Its console is at " + Web.of(cluster.startConsole()).url() + " and takes the token in "
                 + cluster.dir().resolve("http.token") + ".");

@@ -7,6 +7,7 @@ import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.Registration;
+import dev.weft.membership.Restoration;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.ControllerInfo;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
@@ -19,8 +20,10 @@ import dev.weft.model.ThreadId;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
+import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -62,10 +65,7 @@ final class AdminDesk {
             case UNDRAIN -> new Command.Drain(ask.subject(), false);
             case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
             case ACCEPT_DATA_LOSS -> new Command.AcceptDataLoss(Long.parseLong(ask.subject()));
-            case GO_ON_FROM -> {
-                String[] numbers = ask.subject().split(" ", -1);
-                yield new Command.GoOnFrom(Long.parseLong(numbers[0]), Integer.parseInt(numbers[1]));
-            }
+            case RESTORE -> Command.Restore.read(new In(HexFormat.of().parseHex(ask.subject())));
             case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
         };
         if (command == null) {
@@ -105,6 +105,9 @@ final class AdminDesk {
                     "the controllers have no leader; if most of them have restarted, all must run before they go on");
         }
         ClusterView view = state == null ? ClusterView.EMPTY : state.view();
+        if (view.restoration().isUnderWay()) {
+            reasons.add(Restoration.UNDER_WAY);
+        }
         if (view.stableEpoch() < view.fenceEpoch()) {
             reasons.add("dead threads and leases are still being fenced");
         }

@@ -4,6 +4,7 @@ import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.Peer;
 import dev.weft.membership.protocol.ToController;
+import dev.weft.membership.protocol.ViewDelta;
 import dev.weft.placement.Placer;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -52,8 +53,9 @@ public final class ClusterState implements Writable {
 
     public static ClusterState read(byte[] bytes) {
         In in = new In(bytes);
-        LogEntry.checkFormat(in);
-        ClusterState state = new ClusterState(ClusterView.read(in), Placer.read(in));
+        int format = LogEntry.checkFormat(in);
+        ClusterView view = ClusterView.EMPTY.apply(ViewDelta.read(in, format >= 3));
+        ClusterState state = new ClusterState(view, Placer.read(in));
         Encodings.list(in, Registration::read).forEach(state::add);
         for (int left = in.count(); left > 0; left--) {
             state.leaseWaits.put(in.varint(), in.varint());

@@ -1,5 +1,6 @@
 package dev.weft.controller.state;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
@@ -29,6 +30,7 @@ public sealed interface Command extends Writable {
             case 10 -> new Receipt(in.i64(), read(in));
             case 11 -> new GoOnFrom(in.varint(), in.count());
             case 12 -> new StabilizeUpTo(in.varint(), in.varint());
+            case 13 -> Restore.read(in);
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -115,7 +117,19 @@ public sealed interface Command extends Writable {
         }
     }
 
-    /** This cluster takes over the objects of one that had reached that epoch and term. */
+    /** The next step of a restore, whose backup's cluster may have reached that epoch and term. */
+    record Restore(long epoch, int term, Restoration next) implements Command {
+        public static Restore read(In in) {
+            return new Restore(in.varint(), in.count(), Restoration.read(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            next.write(out.u8(13).varint(epoch).varint(term));
+        }
+    }
+
+    /** How a restore began in logs of formats 1 and 2. */
     record GoOnFrom(long epoch, int term) implements Command {
         @Override
         public void write(Out out) {

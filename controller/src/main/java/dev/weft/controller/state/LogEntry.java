@@ -8,8 +8,8 @@ import java.util.List;
 
 /** One entry of the replicated log. An era's log starts with a {@link Start}. */
 public sealed interface LogEntry extends Writable {
-    /** Of log entries and of {@link ClusterState#write}. Format 1 differs only in one {@link Command}, and is read too. */
-    int FORMAT = 2;
+    /** Of log entries and of {@link ClusterState#write}. Formats 1 and 2 differ in some {@link Command}s and lack the restoration, and are read too. */
+    int FORMAT = 3;
 
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);
@@ -17,12 +17,14 @@ public sealed interface LogEntry extends Writable {
         return in.bool() ? new Start(in.bytes()) : new Batch(Encodings.list(in, Command::read));
     }
 
-    static void checkFormat(In in) {
+    /** Returns it. */
+    static int checkFormat(In in) {
         int format = in.u8();
         if (format < 1 || format > FORMAT) {
             throw new IllegalArgumentException("the controllers' state has format " + format
                     + ", but this Weft reads 1 to " + FORMAT + ": run the release that wrote it");
         }
+        return format;
     }
 
     /** The state that the era begins with. Only the first counts. */

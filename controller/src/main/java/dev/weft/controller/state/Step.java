@@ -1,5 +1,6 @@
 package dev.weft.controller.state;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Departure;
 import dev.weft.membership.protocol.Encodings;
@@ -22,7 +23,7 @@ final class Step {
     /** How far above the highest epoch known a new history starts: more than a node's record of it can lag. */
     private static final long EPOCH_MARGIN = 16_384;
 
-    /** How often a shard may have changed its primary since a backup, with fencing tokens still rising after a restore. */
+    /** How often a shard may have changed its primary at once after a backup, with fencing tokens still rising after a restore. */
     private static final int TERM_MARGIN = 4_096;
 
     /** Clients that were accused and never came back must not pile up. */
@@ -45,12 +46,14 @@ final class Step {
 
     private long stableEpoch;
     private boolean fenced;
+    private Restoration restoration;
 
     Step(ClusterState state) {
         this.state = state;
         before = state.view;
         used = before.epoch();
         stableEpoch = before.stableEpoch();
+        restoration = before.restoration();
     }
 
     /** Returns why an operator's command failed, or an empty string. */
@@ -88,6 +91,13 @@ final class Step {
                 }
                 state.placer.acceptDataLoss();
             }
+            case Command.Restore restore -> {
+                if (restore.next().step() == restoration.step() + 1) {
+                    advance(restore);
+                } else if (!restore.next().equals(restoration)) {
+                    return Restoration.OVERTAKEN;
+                }
+            }
             case Command.GoOnFrom earlier -> goOnFrom(earlier);
             case Command.Receipt receipt -> receipts.put(receipt.id(), apply(receipt.command()));
         }
@@ -102,6 +112,15 @@ final class Step {
         used = highestEpoch == 0 ? 0 : highestEpoch + EPOCH_MARGIN;
         mayStillRun.add(ClusterState.EARLIER_ERAS);
         fenced = true;
+    }
+
+    /** Nobody stays a member who has not seen that the restore began, so nobody serves an object beside it. */
+    private void advance(Command.Restore restore) {
+        restoration = restore.next();
+        if (restoration.stage() == Restoration.Stage.CHECKING) {
+            forgetEverybody(Math.max(used, restore.epoch()), "a backup is being restored");
+            state.placer.goOnAbove(restore.term() + TERM_MARGIN);
+        }
     }
 
     private void goOnFrom(Command.GoOnFrom earlier) {
@@ -199,6 +218,7 @@ final class Step {
         boolean changed = fenced
                 || outcome != Placer.Outcome.UNCHANGED
                 || stableEpoch != before.stableEpoch()
+                || !restoration.equals(before.restoration())
                 || !joined.isEmpty()
                 || !left.isEmpty()
                 || !stuck.isEmpty();
@@ -222,7 +242,8 @@ final class Step {
                 departures,
                 dead,
                 stuck,
-                shards);
+                shards,
+                restoration);
         state.view = before.apply(delta);
         return new Applied(delta, refusals, receipts);
     }

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 public final class Supervisor implements AutoCloseable {
     private static final Duration FIRST_DELAY = Duration.ofMillis(100);
     private static final Duration LONGEST_DELAY = Duration.ofSeconds(10);
+    private static final Duration LAST_WORDS_LIMIT = Duration.ofMillis(100);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
 
     private final Consumer<String> log;
@@ -71,6 +72,14 @@ public final class Supervisor implements AutoCloseable {
             running.put(name, process);
         }
         log.accept(name + " started as pid " + process.pid());
+        // A program that it has started may keep the output open for long after its end.
+        Thread copier = Thread.ofPlatform().name(name + " output").daemon().start(() -> copyOutput(name, process));
+        int code = process.waitFor();
+        copier.join(LAST_WORDS_LIMIT);
+        return "exited with code " + code;
+    }
+
+    private void copyOutput(String name, Process process) {
         try (BufferedReader output = process.inputReader()) {
             for (String line; (line = output.readLine()) != null; ) {
                 log.accept("[" + name + "] " + line);
@@ -78,7 +87,6 @@ public final class Supervisor implements AutoCloseable {
         } catch (IOException e) {
             log.accept("cannot read the output of " + name + ": " + e.getMessage());
         }
-        return "exited with code " + process.waitFor();
     }
 
     private synchronized boolean isClosed() {

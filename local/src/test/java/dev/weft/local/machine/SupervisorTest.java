@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.Signals;
 import dev.weft.local.os.ProcessStat;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,5 +35,21 @@ class SupervisorTest {
             assertThat(second).isNotEqualTo(first);
         }
         assertThat(ProcessStat.of(second)).isEmpty();
+    }
+
+    /** Shows operator/10. */
+    @Test
+    void aDeadProcessIsStartedAgainWhileAProgramOfItsOwnHasItsOutput() throws InterruptedException {
+        List<Long> helpers = new ArrayList<>();
+        try (Supervisor supervisor = new Supervisor(log::add)) {
+            supervisor.add("sleeper", new ProcessBuilder("sh", "-c", "sleep 100 & echo $!; echo $$; exec sleep 600"));
+            helpers.add(awaitPid());
+            long first = awaitPid();
+            assertThat(Signals.send("KILL", first)).isTrue();
+            helpers.add(awaitPid());
+            assertThat(awaitPid()).isNotEqualTo(first);
+        } finally {
+            helpers.forEach(pid -> Signals.send("KILL", pid));
+        }
     }
 }

@@ -2,9 +2,11 @@ package dev.weft.membership.client;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.membership.Restoration;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterView;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController.Ask;
 import dev.weft.membership.protocol.ToController.Ask.Verb;
@@ -16,11 +18,13 @@ import dev.weft.wire.In;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,10 +60,15 @@ public final class Admin implements AutoCloseable {
     }
 
     public ClusterStatus awaitReady(Duration limit) {
+        return await(ClusterStatus::ready, limit);
+    }
+
+    /** Fails with what keeps the cluster from being ready. */
+    public ClusterStatus await(Predicate<ClusterStatus> enough, Duration limit) {
         long deadline = deadline(limit);
         while (true) {
             ClusterStatus status = survey(deadline).status;
-            if (status.ready()) {
+            if (enough.test(status)) {
                 return status;
             }
             pauseOrFail(deadline, "the cluster is not ready: " + String.join("; ", status.whyNotReady()));
@@ -91,11 +100,12 @@ public final class Admin implements AutoCloseable {
     }
 
     /**
-     * Numbers all members and terms from now on well above those of an earlier cluster, so that none of its thread IDs
-     * and fencing tokens comes up again. Every member may be evicted for that, and joins again.
+     * Takes a restore to its next step, unless another command has made one meanwhile. A step to {@code CHECKING} evicts
+     * every member, and numbers members and terms from then on well above that epoch and term.
      */
-    public void goOnFrom(long epoch, int term, Duration limit) {
-        ask(new Ask(Verb.GO_ON_FROM, epoch + " " + term, ""), limit);
+    public void restore(Restoration next, long epoch, int term, Duration limit) {
+        byte[] step = Encodings.bytes(out -> next.write(out.varint(epoch).varint(term)));
+        ask(new Ask(Verb.RESTORE, HexFormat.of().formatHex(step), ""), limit);
     }
 
     /** Declares the thread dead. Its locks are freed once it is fenced. */

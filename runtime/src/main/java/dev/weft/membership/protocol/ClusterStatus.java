@@ -1,5 +1,6 @@
 package dev.weft.membership.protocol;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
@@ -31,6 +32,11 @@ public record ClusterStatus(
 
     public boolean ready() {
         return whyNotReady.isEmpty();
+    }
+
+    /** Whether all that keeps it from being ready is a restore that has not ended. */
+    public boolean awaitsOnlyRestore() {
+        return whyNotReady.equals(List.of(Restoration.UNDER_WAY));
     }
 
     public static ClusterStatus read(In in) {

@@ -1,5 +1,6 @@
 package dev.weft.membership.protocol;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.membership.protocol.ViewDelta.Condemned;
 import dev.weft.membership.protocol.ViewDelta.StuckOn;
@@ -41,6 +42,7 @@ public final class ClusterView implements View, Writable {
     private final List<Stuck> stuck;
     private final LongSet listedShards = new LongOpenHashSet(0);
     private final Layout shards;
+    private final Restoration restoration;
 
     private ClusterView() {
         epoch = 0;
@@ -53,6 +55,7 @@ public final class ClusterView implements View, Writable {
         stuckOn = List.of();
         stuck = List.of();
         shards = Layout.EMPTY;
+        restoration = Restoration.NEVER;
     }
 
     private ClusterView(ClusterView base, ViewDelta delta) {
@@ -83,6 +86,7 @@ public final class ClusterView implements View, Writable {
         stuck = reported.stream().filter(entry -> !entry.isShards()).toList();
         reported.stream().filter(Stuck::isShards).forEach(entry -> listedShards.addAll(entry.monitors()));
         shards = base.shards.updated(new In(delta.shards()));
+        restoration = delta.restoration();
     }
 
     public static ClusterView read(In in) {
@@ -102,7 +106,8 @@ public final class ClusterView implements View, Writable {
                         departures,
                         condemned,
                         stuckOn,
-                        layout)
+                        layout,
+                        restoration)
                 .write(out);
     }
 
@@ -206,6 +211,11 @@ public final class ClusterView implements View, Writable {
             }
         }
         return List.of();
+    }
+
+    @Override
+    public Restoration restoration() {
+        return restoration;
     }
 
     @Override

@@ -135,7 +135,7 @@ public sealed interface ToController extends Writable {
         }
     }
 
-    /** A tool's request, one to a connection. The subject is a node's name, an incarnation or a thread's ID. */
+    /** A tool's request, one to a connection. The subject is a node's name, an incarnation, a thread's ID or a restore's step. */
     record Ask(Verb verb, String subject, String reason) implements ToController {
         /** The order is part of the wire format. */
         public enum Verb {
@@ -146,7 +146,7 @@ public sealed interface ToController extends Writable {
             EVICT,
             ACCEPT_DATA_LOSS,
             CONDEMN,
-            GO_ON_FROM;
+            RESTORE;
 
             static Verb of(int ordinal) {
                 if (ordinal >= values().length) {

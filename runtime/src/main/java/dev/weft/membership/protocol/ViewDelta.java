@@ -1,5 +1,6 @@
 package dev.weft.membership.protocol;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
@@ -25,9 +26,15 @@ public record ViewDelta(
         List<Departure> evicted,
         List<Condemned> condemned,
         List<StuckOn> stuck,
-        byte[] shards)
+        byte[] shards,
+        Restoration restoration)
         implements Writable {
     public static ViewDelta read(In in) {
+        return read(in, true);
+    }
+
+    /** The controllers' stored state has no restoration before its format 3. */
+    public static ViewDelta read(In in, boolean hasRestoration) {
         return new ViewDelta(
                 in.varint(),
                 in.varint(),
@@ -38,7 +45,8 @@ public record ViewDelta(
                 Encodings.list(in, Departure::read),
                 Encodings.list(in, Condemned::read),
                 Encodings.list(in, StuckOn::read),
-                in.bytes());
+                in.bytes(),
+                hasRestoration ? Restoration.read(in) : Restoration.NEVER);
     }
 
     @Override
@@ -49,7 +57,7 @@ public record ViewDelta(
         Encodings.list(out, evicted);
         Encodings.list(out, condemned);
         Encodings.list(out, stuck);
-        out.bytes(shards);
+        restoration.write(out.bytes(shards));
     }
 
     /** A thread declared dead by request. It stays in the view until an epoch at or after this one is stable. */

@@ -221,7 +221,9 @@ public final class Substitutes {
             return thread.threadId();
         }
         ThreadId id = threads().current();
-        return id.origin() << THREAD_NUMBER_BITS | id.number();
+        // An origin can be too large to fit. The number stays positive, and apart from those of plain threads.
+        long origin = (id.origin() - 1) % (Long.MAX_VALUE >> THREAD_NUMBER_BITS) + 1;
+        return origin << THREAD_NUMBER_BITS | id.number();
     }
 
     @SuppressWarnings("deprecation") // a subclass may override it

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
@@ -49,11 +50,18 @@ public final class Owners {
     }
 
     private String whyUnserved(Route route) {
+        if (awaitsRestore(route)) {
+            return Restoration.UNDER_WAY;
+        }
         boolean shardIsKept = local.view().hasUnclaimedLoans(route.shard)
                 && !local.view().stuck().isEmpty();
         return shardIsKept || isLockedByStuck.test(route.ref)
                 ? "it has lost its node, and stays closed until a dead thread has stopped; see `weft locks`"
                 : "its shard has no primary with enough intact copies";
+    }
+
+    private boolean awaitsRestore(Route route) {
+        return local.view().restoration().isUnderWay() && !route.op.isForRestore();
     }
 
     private long locate(Route route) {
@@ -64,6 +72,9 @@ public final class Owners {
         Ref ref = route.ref;
         int shard = route.op.isForShard() ? Integer.parseInt(ref.key()) : ref.shard(map.count());
         route.shard = shard;
+        if (awaitsRestore(route)) {
+            return 0;
+        }
         if (!route.op.isForShard()) {
             long holder = route.segment.holdingMember(ref);
             if (holder != 0 && holder != local.self) {

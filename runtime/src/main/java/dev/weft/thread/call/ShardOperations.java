@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.thread.api.Application;
@@ -9,15 +10,12 @@ import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
-import dev.weft.thread.resident.Loans;
-import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 
 /** Runs each {@link Op} that is for a whole shard, on its primary. */
@@ -26,8 +24,6 @@ public final class ShardOperations {
 
     private final LocalMember local;
     private final Application app;
-    private final ResidentObjects residents;
-    private final Loans loans;
     private final BackupExports exports;
     private final ShardWriter writer;
     private final ObjIntConsumer<Ref> onWakeUp;
@@ -35,15 +31,11 @@ public final class ShardOperations {
     public ShardOperations(
             LocalMember local,
             Application app,
-            ResidentObjects residents,
-            Loans loans,
             BackupExports exports,
             ShardWriter writer,
             ObjIntConsumer<Ref> onWakeUp) {
         this.local = local;
         this.app = app;
-        this.residents = residents;
-        this.loans = loans;
         this.exports = exports;
         this.writer = writer;
         this.onWakeUp = onWakeUp;
@@ -65,7 +57,7 @@ public final class ShardOperations {
                 case CUT -> exports.cut(segment.id.origin());
                 case RESUME -> exports.resume(segment.id.origin());
                 case EXPORT -> exports.page(segment, shard);
-                case IMPORT -> writer.takesWrites(shard) ? add(segment, shard, payload) : ELSEWHERE;
+                case IMPORT -> writer.takesWrites(shard) ? add(segment, shard, new In(payload)) : ELSEWHERE;
                 case KEEP_WAKE_UPS, DROP_WAKE_UPS ->
                     writer.takesWrites(shard) ? changeWakeUps(segment, shard, op, payload) : ELSEWHERE;
                 default -> throw new IllegalArgumentException(op + " is for one object");
@@ -80,16 +72,22 @@ public final class ShardOperations {
         return Reply.done(out.toBytes());
     }
 
-    /** Replaces nothing. An object that already has this very state is passed over, so a page can be sent again. */
-    private Reply add(ThreadSegment segment, int shard, byte[] page) {
-        for (SavedState added : SavedState.readAll(page)) {
+    /**
+     * Only the restore's latest command may add a page. The cluster was empty when the restore began, and nothing else has
+     * written since. So what is there already is of the same backup, and a page can be sent again.
+     */
+    private Reply add(ThreadSegment segment, int shard, In page) {
+        long step = page.varint();
+        long latest = local.view().restoration().step();
+        if (step != latest) {
+            return step > latest ? ELSEWHERE : Reply.of(Reply.Kind.REFUSED, Restoration.OVERTAKEN);
+        }
+        for (SavedState added : SavedState.readAll(page.bytes())) {
             Ref ref = added.ref();
-            byte[] value = History.of(added.state()).encode();
-            byte[] present = local.shards().read(shard, ref);
-            if (present == null && residents.get(ref) == null && loans.borrower(ref) == 0) {
-                writer.write(shard, ref, value);
-            } else if (!Arrays.equals(present, value)) {
-                return Reply.of(Reply.Kind.REFUSED, "a client has used " + ref + " meanwhile");
+            if (WakeUpKey.isOne(ref)) {
+                keepWakeUp(shard, ref);
+            } else if (local.shards().read(shard, ref) == null) {
+                writer.write(shard, ref, History.of(added.state()).encode());
             }
         }
         dependOnAll(segment, shard);
@@ -105,14 +103,18 @@ public final class ShardOperations {
                     writer.write(shard, key, null);
                 }
             } else {
-                addKey(shard, WakeUpKey.FLAG);
-                if (addKey(shard, key)) {
-                    onWakeUp.accept(key, shard);
-                }
+                keepWakeUp(shard, key);
             }
         }
         dependOnAll(segment, shard);
         return Reply.DONE;
+    }
+
+    private void keepWakeUp(int shard, Ref key) {
+        addKey(shard, WakeUpKey.FLAG);
+        if (addKey(shard, key)) {
+            onWakeUp.accept(key, shard);
+        }
     }
 
     private boolean addKey(int shard, Ref key) {

@@ -35,6 +35,11 @@ public enum Op {
         return ordinal() >= LIST.ordinal();
     }
 
+    /** Whether a cluster performs it while a backup is being restored. */
+    public boolean isForRestore() {
+        return this == IS_EMPTY || this == HAS_CLASS || this == IMPORT;
+    }
+
     static Op of(int ordinal) {
         return ALL[ordinal];
     }

@@ -3,6 +3,7 @@ package dev.weft.membership.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.membership.protocol.ViewDelta.Condemned;
 import dev.weft.membership.protocol.ViewDelta.StuckOn;
@@ -27,7 +28,8 @@ class ClusterViewTest {
             List.of(),
             List.of(new Condemned(THREAD, "asked", 3)),
             List.of(new StuckOn(2, List.of(new View.Stuck(THREAD, List.of(-1L))))),
-            NO_SHARDS));
+            NO_SHARDS,
+            Restoration.NEVER));
     private final ViewDelta next = new ViewDelta(
             3,
             5,
@@ -38,7 +40,8 @@ class ClusterViewTest {
             List.of(new Departure(2, "node n2", 5, "it died")),
             List.of(),
             List.of(),
-            NO_SHARDS);
+            NO_SHARDS,
+            Restoration.NEVER);
 
     @Test
     void aDeltaEndsWhatItShouldAndLeavesTheOldViewAlone() {
@@ -66,8 +69,8 @@ class ClusterViewTest {
     @Test
     void aMemberIsFencedOnceItsOwnEvictionIsStable() {
         ClusterView evicted = first.apply(next);
-        ClusterView inLaterBarrier = evicted.apply(
-                new ViewDelta(5, 6, 6, 5, List.of(), List.of(), List.of(), List.of(), List.of(), NO_SHARDS));
+        ClusterView inLaterBarrier = evicted.apply(new ViewDelta(
+                5, 6, 6, 5, List.of(), List.of(), List.of(), List.of(), List.of(), NO_SHARDS, Restoration.NEVER));
 
         assertThat(evicted.isFenced(2)).isFalse();
         assertThat(inLaterBarrier.isFenced(2)).isTrue();
@@ -108,7 +111,8 @@ class ClusterViewTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                NO_SHARDS));
+                NO_SHARDS,
+                Restoration.NEVER));
     }
 
     private static Peer peer(long incarnation) {

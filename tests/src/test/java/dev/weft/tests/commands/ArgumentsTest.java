@@ -3,6 +3,8 @@ package dev.weft.tests.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.config.ClusterConfig;
+import dev.weft.local.Installation;
+import dev.weft.local.Role;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.net.InetAddress;
@@ -39,6 +41,20 @@ class ArgumentsTest {
         assertRefused("--rate", "bench", "plan");
         assertRefused("--objects", "bench", "peak", "--rate", 7700, "--objects", 1000);
         assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void aPathThatTheLocaleCannotSpellIsRefusedAndNoOtherIsUsed() throws InterruptedException {
+        for (String option : List.of("--dir=relative", "--dir=$PWD/absolute")) {
+            ProcessBuilder init = Installation.current()
+                    .command(Role.TOOL, List.of(), List.of("init", "--controllers=a,b,c", "--nodes=3"))
+                    .directory(dir.toFile());
+            String script =
+                    "d=$(printf 'caf\\303\\251'); mkdir -p $d; cd $d; LC_ALL=C \"$@\" " + option + "; cd ..; rmdir $d";
+            init.command().addAll(0, List.of("sh", "-c", script, "sh"));
+            assertThat(Command.start(init).awaitSuccess()).contains("set LC_ALL");
+            assertThat(dir).isEmptyDirectory();
+        }
     }
 
     @Test

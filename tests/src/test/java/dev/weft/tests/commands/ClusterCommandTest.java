@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import dev.weft.config.ClusterConfig;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.os.Folders;
@@ -96,10 +97,18 @@ class ClusterCommandTest {
             Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
         }
 
-        // The copy finds its ports taken by the original, and from then on the two know nothing of each other.
+        // Shows operator/05. The copy gets ports and keys of its own, though the original's are free.
+        Command early = Command.weft("status", "--dir", copy);
+        assertThat(early.awaitExit()).isEqualTo(1);
+        assertThat(early.output()).contains("is a copy");
+        assertThat(status(copy).get("ready").getAsBoolean()).isFalse();
+        ClusterConfig original = cluster.config();
+        up(copy);
         up(dir);
         assertPrivate(cluster);
-        up(copy);
+        assertThat(ClusterConfig.load(copy).controllers()).doesNotContainAnyElementsOf(original.controllers());
+        assertThat(Files.mismatch(dir.resolve("cluster.secret"), copy.resolve("cluster.secret")))
+                .isNotNegative();
         assertThat(note(dir, "b", 0).awaitSuccess()).isEqualTo("note=ab");
         assertThat(note(copy, "c", 0).awaitSuccess()).isEqualTo("note=ac");
         Command.weft("cluster", "down", "--dir", copy).awaitSuccess();

@@ -2,6 +2,7 @@ package dev.weft.tests.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.backup.Age;
 import dev.weft.backup.BackupFile;
 import dev.weft.claims.Claim;
 import dev.weft.local.Ports;
@@ -45,7 +46,7 @@ class BackupTest {
             Path renamed = folder.resolve("renamed");
             BackupFile.write(
                     renamed,
-                    new BackupFile.Age(1, 1),
+                    new Age(1, 1),
                     sink -> Stream.of("com.acme.OldName", Claim.CLASS)
                             .forEach(type -> sink.accept(new SavedState(Ref.of(type, "north"), new byte[] {1}))));
             assertRefused(weft("restore", renamed, target), "objects of com.acme.OldName, and");

@@ -2,8 +2,12 @@ package dev.weft.tests.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.Weft;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
+import dev.weft.membership.client.Admin;
+import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
+import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +27,11 @@ class RollTest {
         Path renamed = versions.compile("renamed", "int credit;", "\"renamed \" + credit");
         Path widened = versions.compile("widened", "long balance;", "\"widened \" + balance");
         Path second = versions.compile("second", "int balance; String unit = \"EUR\";", "unit + balance");
+        Path reaching = versions.compile(
+                "reaching",
+                "int balance; final long bay = dev.weft.Weft.get(%s.class, \"bays\").add(1);"
+                        .formatted(Box.class.getName()),
+                "\"\"");
         weft(first, "cluster up", "--nodes", "3").awaitSuccess();
         try (LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"))) {
             assertThat(weft(first, "run", "Account").awaitSuccess()).contains("[first 7]");
@@ -34,7 +43,32 @@ class RollTest {
             assertStopped(weft(widened, "cluster roll"), "the running code could not read Account[");
             assertThat(pids(cluster)).isEqualTo(before);
 
-            assertThat(weft(second, "cluster roll").awaitSuccess()).doesNotContain("deadline");
+            // Shows operator/09: the accounts' initialiser would add to the box.
+            assertThat(weft(reaching, "check-app").awaitSuccess()).contains("The other 40, such as Account[");
+            assertThat(weft(first, "run", Untouched.class.getName()).awaitExit())
+                    .isZero();
+
+            try (Command killed = weft(second, "cluster roll")) {
+                killed.awaitLine("restarting controller");
+                // Shows leads/08.
+                Command rival = weft(second, "cluster roll");
+                assertThat(rival.awaitExit()).isEqualTo(1);
+                assertThat(rival.output()).contains("another `weft cluster roll`");
+                killed.awaitLine("draining ");
+                while (draining(cluster).isEmpty()) {
+                    Thread.sleep(1);
+                }
+            }
+            for (LocalProcess process : cluster.processes()) {
+                if (!process.alive()) {
+                    cluster.start(process.name());
+                }
+            }
+            // Shows operator/08.
+            assertThat(weft(second, "cluster roll").awaitSuccess())
+                    .contains("taking back")
+                    .doesNotContain("deadline");
+            assertThat(draining(cluster)).isEmpty();
             load.send("stop");
             load.awaitSuccess();
             assertThat(pids(cluster)).doesNotContainAnyElementsOf(before);
@@ -53,6 +87,20 @@ class RollTest {
     private static void assertStopped(Command roll, String why) throws InterruptedException {
         assertThat(roll.awaitExit()).isEqualTo(1);
         assertThat(roll.output()).contains("nothing was changed", why, "balance");
+    }
+
+    private static List<MemberInfo> draining(LocalCluster cluster) {
+        try (Admin admin = Admin.connect(cluster.config())) {
+            return admin.status(Command.PATIENCE).members().stream()
+                    .filter(MemberInfo::draining)
+                    .toList();
+        }
+    }
+
+    static class Untouched {
+        public static void main(String[] args) {
+            assertThat(Weft.get(Box.class, "bays").count()).isZero();
+        }
     }
 
     private static List<Long> pids(LocalCluster cluster) {

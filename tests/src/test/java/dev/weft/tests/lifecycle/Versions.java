@@ -32,9 +32,8 @@ record Versions(Path folder) {
                     }
                 }
                 """.formatted(fields, expression));
-        String api =
-                Shared.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-cp", api, source.toString()))
+        String classPath = TestCluster.locationOf(Shared.class) + ":" + TestCluster.APP;
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-cp", classPath, source.toString()))
                 .isZero();
         return classes;
     }

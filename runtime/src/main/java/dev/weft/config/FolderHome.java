@@ -1,0 +1,42 @@
+package dev.weft.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+
+/**
+ * Tells a local cluster's folder from a copy of it, whose addresses and keys are still the original's. The folder records
+ * its file system's key and its path. A move keeps the one, and a reboot or a folder that is put back keeps the other.
+ */
+public final class FolderHome {
+    private static final String FILE = "local.home";
+
+    private FolderHome() {}
+
+    /** Records that the addresses and keys in the folder are its own. */
+    public static void claim(Path dir) throws IOException {
+        PrivateFiles.replace(dir.resolve(FILE), keyLine(dir) + pathLine(dir));
+    }
+
+    /** A folder that was never claimed is no copy: that of {@code weft init} is meant to be on every machine. */
+    public static boolean isCopy(Path dir) {
+        try {
+            String home = Files.readString(dir.resolve(FILE));
+            return !home.startsWith(keyLine(dir)) && !home.endsWith("\n" + pathLine(dir));
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (IOException e) {
+            throw new ConfigException("cannot read " + dir.resolve(FILE) + " (" + e + "); check its owner", e);
+        }
+    }
+
+    private static String keyLine(Path dir) throws IOException {
+        return Files.readAttributes(dir, BasicFileAttributes.class).fileKey() + "\n";
+    }
+
+    private static String pathLine(Path dir) throws IOException {
+        return dir.toRealPath().toUri() + "\n";
+    }
+}

@@ -52,26 +52,28 @@ final class Catalog implements Values.References {
         return KnownClasses.isStoredName(storedName, loader);
     }
 
-    /** Reads state into a new body, whose transient fields' initialisers may call its methods. */
+    /** Reads state into a new body. */
     void loading(Object body, Runnable read) {
+        filling(body, () -> {
+            read.run();
+            return 0;
+        });
+    }
+
+    /**
+     * Reads state into a body. Its inner objects and lambdas get the body back, not a handle to it, and initialisers may use its
+     * fields and methods.
+     */
+    long filling(Object body, LongSupplier read) {
         Identity identity = Identity.require(body);
-        identity.setLoader(identity.type.hasTransients() ? Thread.currentThread() : null);
+        identity.setLoader(Thread.currentThread());
         try {
-            filling(body, () -> {
-                read.run();
-                return 0;
-            });
+            return identity.type.mayReachItself
+                    ? ScopedValue.where(FILLING, identity).call(read::getAsLong)
+                    : read.getAsLong();
         } finally {
             identity.setLoader(null);
         }
-    }
-
-    /** Reads state into a body. Its inner objects and lambdas get the body back, not a handle to it. */
-    long filling(Object body, LongSupplier read) {
-        Identity identity = Identity.require(body);
-        return identity.type.mayReachItself
-                ? ScopedValue.where(FILLING, identity).call(read::getAsLong)
-                : read.getAsLong();
     }
 
     private SharedType find(String name) {

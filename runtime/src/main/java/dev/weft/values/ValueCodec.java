@@ -62,10 +62,12 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public void load(Object body, byte[] state) {
+    public boolean load(Object body, byte[] state) {
         In in = new In(state);
         ObjectTable table = flat.readState(in, body);
-        tables.putTable(body, state, table != null ? table : graphs.readState(in, body));
+        GraphCodec.Loaded loaded = table != null ? new GraphCodec.Loaded(table, false) : graphs.readState(in, body);
+        tables.putTable(body, state, loaded.table());
+        return loaded.hasAddedFields();
     }
 
     @Override

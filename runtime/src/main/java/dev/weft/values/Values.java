@@ -22,8 +22,8 @@ public interface Values {
     /** The body's state. */
     byte[] save(Object body);
 
-    /** Fills the fields of a blank body. */
-    void load(Object body, byte[] state);
+    /** Fills the fields of a blank body. Returns whether the state lacked any, in it or in a part, which so got defaults. */
+    boolean load(Object body, byte[] state);
 
     /** Compares the body with that state, field by field. The action runs before the result writes a state. */
     StateDiff compare(Object body, byte[] state, Runnable beforeSave);

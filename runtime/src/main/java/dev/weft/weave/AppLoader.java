@@ -1,6 +1,7 @@
 package dev.weft.weave;
 
 import dev.weft.claims.Claim;
+import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.analysis.ContestedFields;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Loads an application. The JDK and Weft's own names come first, then the application's jars, then the runtime's
  * libraries. So the application's version of a library wins, and it never sees the runtime's resources.
  */
-public final class AppLoader extends URLClassLoader {
+public final class AppLoader extends URLClassLoader implements Weaving.Loader {
     private static final ClassLoader RUNTIME = Objects.requireNonNull(AppLoader.class.getClassLoader());
 
     /** The runtime's class that is woven like an application's, with those whose names start so, to warm a process up. */
@@ -115,6 +116,11 @@ public final class AppLoader extends URLClassLoader {
                 // Whoever uses the class is told.
             }
         }
+    }
+
+    @Override
+    public byte[] weave(byte[] classFile) {
+        return weaver == null ? classFile : weaver.weave(classFile);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.weave;
 
+import dev.weft.values.bytecode.Weaving;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
 import dev.weft.weave.hierarchy.ClassPath;
@@ -48,6 +49,7 @@ public final class Transformer implements ClassFileTransformer {
         hierarchy.scan(new ClassPath(entries));
         hierarchy.declareRenames(SYSTEM);
         weavers.put(SYSTEM, new Weaver(hierarchy));
+        Weaving.byAgent((loader, bytes) -> seesRuntime(loader) ? weave(loader, bytes) : bytes);
     }
 
     @Override
@@ -60,6 +62,10 @@ public final class Transformer implements ClassFileTransformer {
         if (loader == null || name == null || !seesRuntime(loader) || !isWoven(name)) {
             return null;
         }
+        return weave(loader, bytes);
+    }
+
+    private byte[] weave(ClassLoader loader, byte[] bytes) {
         Weaver weaver;
         synchronized (weavers) {
             weaver = weavers.computeIfAbsent(loader, _ -> new Weaver(hierarchy(loader)));

@@ -197,10 +197,6 @@ public final class SharedType {
         return byId.get(id);
     }
 
-    public boolean hasTransients() {
-        return !transients.isEmpty();
-    }
-
     Object construct() throws Throwable {
         return constructor.invoke();
     }

@@ -36,8 +36,22 @@ public record HashUse(
         }
     };
 
+    private static final ClassValue<Boolean> DECLARES_HASH_CODE = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return ClassFiles.chain(type).stream()
+                    .flatMap(model -> model.methods().stream())
+                    .anyMatch(HashUse::isHashCode);
+        }
+    };
+
     public static HashUse of(Class<?> type) {
         return USES.get(type);
+    }
+
+    /** Whether the application has given the class a {@code hashCode}. The weaver gives a shared class one too. */
+    public static boolean declaresHashCode(Class<?> type) {
+        return DECLARES_HASH_CODE.get(type);
     }
 
     private static HashUse analyse(Class<?> type) {

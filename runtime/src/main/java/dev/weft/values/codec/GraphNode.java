@@ -2,6 +2,7 @@ package dev.weft.values.codec;
 
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A value with identity that is being written or read, as its {@link TypeCodec} sees it. A walk uses its nodes again. */
@@ -12,6 +13,8 @@ public class GraphNode {
     private @Nullable Object[] parts = TypeCodec.NO_PARTS;
     private Object self = TypeCodec.NO_PARTS;
     private boolean needsInitialisers;
+    private boolean isReordered;
+    private List<Step> validations = List.of();
     private @Nullable GraphNode superclass;
 
     public GraphNode(TypeCodec codec) {
@@ -25,6 +28,7 @@ public class GraphNode {
         self = newValue;
         parts = newParts;
         superclass = null;
+        isReordered = false;
     }
 
     /** The node of the value that holds this one; null at the top. */
@@ -62,7 +66,7 @@ public class GraphNode {
         self = liveBody;
     }
 
-    /** Whether the value is new and will be used, and its transient fields' initialisers have yet to run. */
+    /** Whether the value is new and will be used, and so needs its transient fields. */
     public final boolean needsInitialisers() {
         return needsInitialisers;
     }
@@ -78,5 +82,25 @@ public class GraphNode {
 
     public final void setSuperclass(GraphNode plain) {
         superclass = plain;
+    }
+
+    /** Whether the collection is in another order than its parts. */
+    public final boolean isReordered() {
+        return isReordered;
+    }
+
+    public final void setReordered(boolean reordered) {
+        isReordered = reordered;
+    }
+
+    /** Leaves these to run after all other steps of the graph. */
+    public final void setValidations(List<Step> last) {
+        validations = last;
+    }
+
+    public final List<Step> takeValidations() {
+        List<Step> taken = validations;
+        validations = List.of();
+        return taken;
     }
 }

@@ -1,16 +1,19 @@
 package dev.weft.values.codec;
 
 import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
 import dev.weft.wire.In;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How the values of one type are written and read. A value is a <em>head</em> of bytes and a row of <em>parts</em>,
  * which are values again; a codec never touches a part's contents, so the walk needs no recursion.
  *
- * <p>Reading takes up to three steps. {@link #create} makes the object before its parts exist, so that they can refer
- * to it. {@link #fill} puts them in, and must not call them: in a cycle they are still empty. {@link #settle} does what
- * needs their {@code hashCode} or order, once the whole graph is filled.
+ * <p>{@link #create} makes the object before its parts exist, so that they can refer to it. {@link #fill} puts them in, and
+ * must not call them: in a cycle they are still empty. Whatever needs the application's code comes once the graph is filled.
  */
 public abstract class TypeCodec {
     public static final Object[] NO_PARTS = {};
@@ -18,14 +21,23 @@ public abstract class TypeCodec {
     /** Neither it nor its choice of parts ever changes, so a copy is as good as the original. */
     public static final int IMMUTABLE = 1;
 
-    /** Needs {@link #settle}. */
+    /** It hashes its keys, and so needs {@link #settle}. */
     public static final int SETTLES = 2;
+
+    /** It compares its keys, and so needs {@link #reorder}. */
+    public static final int ORDERED = 4;
 
     /** {@link #fill} and {@link #settle} also work on an object that is in use, and replace what it holds. */
     public static final int REFILLABLE = 8;
 
-    /** Its class has hooks for Java's serialisation that a copy needs; see {@link #resolve}. */
+    /** Its class has hooks for Java's serialisation that a copy needs. */
     public static final int HOOKED = 16;
+
+    /** It may have {@link #steps}. */
+    public static final int REBUILDS = 32;
+
+    /** Needs {@link #resolve}. */
+    public static final int RESOLVES = 64;
 
     private final TypeLayout layout;
     private final byte[] descriptor;
@@ -43,9 +55,13 @@ public abstract class TypeCodec {
         this.traits = traits;
     }
 
-    /** Whether it has one of the four traits above. */
+    /** Whether it has one of the traits above. */
     public final boolean is(int trait) {
         return (traits & trait) != 0;
+    }
+
+    public final int traitsAmong(int some) {
+        return traits & some;
     }
 
     public final TypeLayout layout() {
@@ -89,19 +105,42 @@ public abstract class TypeCodec {
     /** May run more than once, if a key's hash depended on a collection that was settled later. */
     public void settle(GraphNode node) {}
 
-    /** What stands for a copy that is settled with all its parts. Only asked of a codec that is {@link #HOOKED}. */
+    /** Fills a hash collection so that it has all its keys, even equal ones. Without {@code callsKeys} it finds none. */
+    public void keepAll(GraphNode node, boolean callsKeys) {}
+
+    /** The keys of a collection that is being read. */
+    public List<@Nullable Object> keys(GraphNode node) {
+        return List.of();
+    }
+
+    /** Sorts a collection anew if its keys are out of order. Returns whether it has filled it again. */
+    public boolean reorder(GraphNode node) {
+        return false;
+    }
+
+    /** What the application's code has to do for this object. */
+    public List<Step> steps(GraphNode node) {
+        return List.of();
+    }
+
+    /** The fields that the class has, and the bytes lack. */
+    public Set<Field> addedFields() {
+        return Set.of();
+    }
+
+    /** What stands for a copy that is complete with all its parts. */
     public Object resolve(Object copy) {
         return copy;
+    }
+
+    /** Whether a saved object goes on as it is after {@link #resolve} has thrown this. */
+    public boolean survivesResolve(ValueException failure) {
+        return false;
     }
 
     /** Whether a settled collection has all its keys and, if {@code thorough}, still finds them. */
     public boolean isIntact(GraphNode node, boolean thorough) {
         return true;
-    }
-
-    /** The last resort for a collection that is not intact. Returns whether it now has all its keys. */
-    public boolean keepTies(GraphNode node) {
-        return false;
     }
 
     /** Whether this part belongs to a field that the class no longer has. */

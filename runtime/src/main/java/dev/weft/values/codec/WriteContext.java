@@ -18,7 +18,7 @@ public interface WriteContext {
     void countQueuePlaces(int places);
 
     /**
-     * Refuses a state in which two keys of a hash collection have become equal, since it would never load again. The keys
+     * Refuses a state in which two keys of a hash collection have become equal. The keys
      * are every {@code stride}th part from {@code first} on.
      */
     void requireDistinct(@Nullable Object[] parts, int first, int stride);

@@ -60,13 +60,16 @@ public final class GraphCodec {
         return numbering;
     }
 
+    /** A state's objects, and whether their classes have fields that it lacked. */
+    public record Loaded(ObjectTable table, boolean hasAddedFields) {}
+
     /** Fills the fields of a blank body. */
-    public ObjectTable readState(In in, Object blank) {
+    public Loaded readState(In in, Object blank) {
         GraphReader reader = takeReader();
         reader.readState(in, blank);
-        ObjectTable table = reader.table();
+        Loaded loaded = new Loaded(reader.table(), reader.hasAddedFields());
         giveBack(reader);
-        return table;
+        return loaded;
     }
 
     /** Reads a live body's state into a blank copy of it. Without {@code reuse}, the copy is only fit to be looked at. */

@@ -2,7 +2,6 @@ package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
 import dev.weft.values.codec.GraphNode;
-import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
@@ -18,7 +17,7 @@ import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one graph at a time, for one thread. What it allocates is in proportion to the bytes that it was given, but for
  * a fixed allowance for empty tables.
  */
-final class GraphReader implements ReadContext {
-    private static final int SETTLE_ROUNDS = 8;
+final class GraphReader implements Settling.Graph {
     private static final int MOST_KEPT_OBJECTS = 64;
     private static final int SPARE_TABLE_PLACES = 1 << 22;
 
@@ -44,7 +42,20 @@ final class GraphReader implements ReadContext {
     private int typeCount;
     private @Nullable List<String> longStrings;
     private @Nullable List<WalkNode> unsettled;
-    private @Nullable List<WalkNode> settledEarly;
+    private Reading reading = Reading.CALL;
+
+    /** The objects that are complete with all that they lead to. */
+    private BitSet finished = new BitSet();
+
+    /** The objects that can change, and belong to this graph alone. */
+    private BitSet changeable = new BitSet();
+
+    /** Those among them that are not inside an object that has been resolved. */
+    private BitSet unresolved = new BitSet();
+
+    /** The objects that are filled, but cannot be resolved until one that they refer to is finished; by number. */
+    private @Nullable Map<Integer, WalkNode> waiting;
+
     private @Nullable List<Object> carried;
     private boolean sharesObjects;
 
@@ -58,6 +69,8 @@ final class GraphReader implements ReadContext {
     private long queuePlaces;
     private @Nullable Object body;
     private @Nullable Object live;
+    private @Nullable Object tried;
+    private boolean hasAddedFields;
     private @Nullable Reuse reuse;
 
     /** The objects that today's classes can reach. Worked out only if a removed field holds an object. */
@@ -76,12 +89,20 @@ final class GraphReader implements ReadContext {
         root.clear();
         if (objects.size() > MOST_KEPT_OBJECTS) {
             objects = new ArrayList<>();
+            finished = new BitSet();
+            changeable = new BitSet();
+            unresolved = new BitSet();
         }
+        finished.clear();
+        changeable.clear();
+        unresolved.clear();
         objects.clear();
         typeCount = 0;
         longStrings = null;
         unsettled = null;
-        settledEarly = null;
+        waiting = null;
+        hasAddedFields = false;
+        reading = Reading.CALL;
         carried = null;
         body = null;
         wanted = null;
@@ -107,10 +128,7 @@ final class GraphReader implements ReadContext {
         @Nullable Object[] roots = parts(in.count());
         walk(root.begin(RootsCodec.INSTANCE, roots, roots));
         if (unsettled != null) {
-            if (settledEarly != null) {
-                unsettled.addAll(0, settledEarly);
-            }
-            settle(unsettled);
+            new Settling(this, unsettled, 0).run();
         }
         return roots;
     }
@@ -122,8 +140,29 @@ final class GraphReader implements ReadContext {
         readState(from, scratch);
     }
 
+    /** Reads what has just been written: a call, or else the state of that body, for which a scratch one stands everywhere. */
+    void readTrial(In from, @Nullable Object writtenBody, Reading why) {
+        if (writtenBody == null) {
+            reading = why;
+            readValues(from);
+        } else {
+            tried = writtenBody;
+            readState(from, codecs.ofBody(writtenBody.getClass()).scratch(), why);
+        }
+    }
+
     void readState(In from, Object blank) {
+        readState(from, blank, Reading.LOAD);
+    }
+
+    /** Whether a field that the state lacked has been given its default. */
+    boolean hasAddedFields() {
+        return hasAddedFields;
+    }
+
+    private void readState(In from, Object blank, Reading why) {
         body = blank;
+        reading = why;
         @Nullable Object[] roots = readValues(from);
         if (roots.length != 1 || roots[0] != blank || in.remaining() > 0) {
             throw new IllegalArgumentException("malformed input: not the state of a shared object");
@@ -166,9 +205,16 @@ final class GraphReader implements ReadContext {
         }
         if (tag == Tag.SAME_OBJECT) {
             sharesObjects = true;
-            parent.parts()[part] = earlier(objects, body == null ? 0 : 1);
+            int number = earlier(objects, body == null ? 0 : 1);
+            parent.parts()[part] = objects.get(number);
+            parent.lowest = finished.get(number) ? parent.lowest : Math.min(parent.lowest, number);
+            WalkNode unresolvedYet = waiting == null ? null : waiting.get(number);
+            if (unresolvedYet != null) {
+                unresolvedYet.addHolder(parent);
+            }
         } else if (tag == Tag.SAME_STRING) {
-            parent.parts()[part] = earlier(longStrings == null ? List.of() : longStrings, 0);
+            List<String> known = longStrings == null ? List.of() : longStrings;
+            parent.parts()[part] = known.get(earlier(known, 0));
         } else {
             Object value = codecs.literals().canonical(Scalars.read(tag, in));
             parent.parts()[part] = value;
@@ -180,12 +226,12 @@ final class GraphReader implements ReadContext {
         return parent;
     }
 
-    private Object earlier(List<?> known, int first) {
+    private int earlier(List<?> known, int first) {
         int number = in.count();
         if (number < first || number >= known.size()) {
             throw new IllegalArgumentException("malformed input: a reference to value " + number);
         }
-        return known.get(number);
+        return number;
     }
 
     private TypeDescriptor type(int tag) {
@@ -206,10 +252,17 @@ final class GraphReader implements ReadContext {
     private WalkNode open(WalkNode parent, int part, TypeDescriptor type, int hash) {
         int length = in.count();
         int headAt = in.skip(length);
-        TypeCodec codec = isWanted(parent, part, type) ? type.codec() : type.opaque();
+        TypeCodec codec =
+                !isWanted(parent, part, type) ? type.opaque() : body == null ? type.codecInCall() : type.codec();
         if (!codec.hasIdentity()) {
             Object plain = codec.create(valueHead.reset(in.array(), headAt, length), 0, this);
-            reachesBody |= plain == body;
+            if (tried != null && body != null && codecs.isSameShared(plain, tried)) {
+                plain = body;
+            }
+            if (plain == body || plain == live) {
+                reachesBody = true;
+                parent.lowest = 0;
+            }
             parent.parts()[part] = plain;
             return parent;
         }
@@ -223,10 +276,16 @@ final class GraphReader implements ReadContext {
         Object inUse = reuse == null ? null : reuse.maybeObject(number);
         node.begin(codec, inUse == null ? value : inUse, parts);
         node.leftAlone = reuse != null && inUse != null && !reuse.refills(number);
-        node.isReused = inUse != null;
-        node.setNeedsInitialisers(
-                live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED))));
+        node.resolves = inUse == null && codec.is(TypeCodec.RESOLVES) && reading != Reading.BARE;
+        node.setNeedsInitialisers(reading != Reading.BARE
+                && (live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED)))));
+        hasAddedFields |= !codec.addedFields().isEmpty();
         node.number = number;
+        node.lowest = number;
+        if (!codec.is(TypeCodec.IMMUTABLE)) {
+            changeable.set(number);
+            unresolved.set(number);
+        }
         node.firstUnsettled = unsettled == null ? 0 : unsettled.size();
         if (live != null && number == 0) {
             node.setSelf(live);
@@ -245,88 +304,37 @@ final class GraphReader implements ReadContext {
     }
 
     private void close(WalkNode node) {
-        if (node.leftAlone) {
+        WalkNode parent = node.parent();
+        if (parent == null) {
             return;
         }
-        node.codec().fill(node, this);
-        if (node.codec().is(TypeCodec.SETTLES)) {
-            if (unsettled == null) {
-                unsettled = new ArrayList<>();
+        node.end = objects.size();
+        parent.lowest = Math.min(parent.lowest, node.lowest);
+        if (!node.leftAlone) {
+            node.filledFrom = node.head().position();
+            node.codec().fill(node, this);
+            if (node.resolves || node.codec().is(TypeCodec.SETTLES | TypeCodec.ORDERED | TypeCodec.REBUILDS)) {
+                leaveToSettle(node);
             }
-            node.keep();
-            unsettled.add(node);
         }
-        if (node.codec().is(TypeCodec.HOOKED) && !node.isReused) {
-            resolve(node);
+        if (node.lowest == node.number && (unsettled == null || unsettled.size() == node.firstUnsettled)) {
+            finished.set(node.number);
         }
     }
 
-    /**
-     * A hook needs the object's parts, so those are settled now, and again with the rest in case they are in a cycle.
-     * As in Java's serialisation, a part that refers back to the object keeps the unresolved one.
-     */
-    private void resolve(WalkNode node) {
-        if (unsettled != null) {
+    /** An object that refers to nothing unfinished is resolved at once, so that its holders only ever have the result. */
+    private void leaveToSettle(WalkNode node) {
+        unsettled = unsettled == null ? new ArrayList<>() : unsettled;
+        node.keep();
+        unsettled.add(node);
+        if (node.resolves && node.lowest == node.number) {
             List<WalkNode> own = unsettled.subList(node.firstUnsettled, unsettled.size());
-            settledEarly = settledEarly == null ? new ArrayList<>() : settledEarly;
-            for (WalkNode part : own) {
-                try {
-                    part.codec().settle(part);
-                } catch (RuntimeException _) {
-                    // It may depend on an object that is still empty. If not, it throws again at the end.
-                }
-            }
-            settledEarly.addAll(own);
+            new Settling(this, own, node.number).run();
             own.clear();
-        }
-        Object resolved = node.codec().resolve(node.value());
-        if (resolved != node.value()) {
-            IdentityHashes.give(resolved, System.identityHashCode(node.value()));
-            replace(node, resolved);
-        }
-    }
-
-    /**
-     * The nodes are in post-order, so one round is right for a tree. In a cycle a key may hash a collection that comes
-     * later: then the collections that went wrong are settled again.
-     */
-    private void settle(List<WalkNode> nodes) {
-        boolean mayDependOnLater = (sharesObjects || reachesBody) && nodes.size() > 1;
-        List<WalkNode> due = nodes;
-        for (int round = 1; ; round++) {
-            Map<WalkNode, ValueException> wrong = new LinkedHashMap<>();
-            List<WalkNode> collapsed = new ArrayList<>();
-            for (WalkNode node : due) {
-                try {
-                    node.codec().settle(node);
-                } catch (RuntimeException e) {
-                    wrong.put(node, KeyErrors.thrownWhileSettling(e));
-                }
-            }
-            for (WalkNode node : nodes) {
-                try {
-                    if (!wrong.containsKey(node) && !node.codec().isIntact(node, mayDependOnLater)) {
-                        wrong.put(node, KeyErrors.keysCollapsed());
-                        collapsed.add(node);
-                    }
-                } catch (RuntimeException e) {
-                    wrong.put(node, KeyErrors.thrownWhileSettling(e));
-                }
-            }
-            boolean last = !mayDependOnLater || round == SETTLE_ROUNDS;
-            for (WalkNode node : collapsed) {
-                if (last && node.codec().keepTies(node)) {
-                    wrong.remove(node);
-                }
-            }
-            if (wrong.isEmpty()) {
-                return;
-            }
-            due = List.copyOf(wrong.keySet());
-            if (last) {
-                var first = wrong.entrySet().iterator().next();
-                throw refusal(first.getValue(), first.getKey(), -1);
-            }
+            finished.set(node.number, node.end);
+        } else if (node.resolves) {
+            waiting = waiting == null ? new HashMap<>() : waiting;
+            waiting.put(node.number, node);
         }
     }
 
@@ -354,6 +362,45 @@ final class GraphReader implements ReadContext {
         return reason.refusal(subject + node.path(part));
     }
 
+    // What settling asks
+
+    @Override
+    public Reading reading() {
+        return reading;
+    }
+
+    @Override
+    public boolean isEntangled() {
+        return sharesObjects || reachesBody;
+    }
+
+    @Override
+    public List<Object> changeable(int first) {
+        // The walk is still under way if a part is settled by itself, and a chain of such must not be gone through
+        // again.
+        return numbered(first == 0 ? changeable : unresolved, first, objects.size());
+    }
+
+    @Override
+    public List<Object> takeUnresolved(WalkNode node) {
+        List<Object> own = numbered(unresolved, node.number, node.end);
+        unresolved.clear(node.number, node.end);
+        return own;
+    }
+
+    private List<Object> numbered(BitSet numbers, int from, int to) {
+        List<Object> found = new ArrayList<>();
+        for (int at = numbers.nextSetBit(from); at >= 0 && at < to; at = numbers.nextSetBit(at + 1)) {
+            found.add(objects.get(at));
+        }
+        return found;
+    }
+
+    @Override
+    public RefusedError refusal(ValueException reason, WalkNode node) {
+        return refusal(reason, node, -1);
+    }
+
     // What codecs ask
 
     @Override
@@ -365,6 +412,8 @@ final class GraphReader implements ReadContext {
     public void replace(GraphNode node, Object constant) {
         WalkNode walked = (WalkNode) node;
         objects.set(walked.number, constant);
+        changeable.clear(walked.number);
+        unresolved.clear(walked.number);
         Objects.requireNonNull(walked.parent()).parts()[walked.index] = constant;
     }
 

@@ -9,16 +9,15 @@ import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.Text;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +69,11 @@ final class GraphWriter implements WriteContext {
     /** The walk began at a part of a state, so the nodes of what holds that part are missing. */
     private boolean isDetached;
 
+    /** The body whose state is being written, and whether it has transient fields. */
+    private @Nullable Object body;
+
+    private boolean bodyDropsFields;
+
     private int objectCount;
     private long queuePlaces;
 
@@ -107,6 +111,8 @@ final class GraphWriter implements WriteContext {
     void clear() {
         out = NOWHERE;
         root.clear();
+        body = null;
+        bodyDropsFields = false;
         objectCount = 0;
         queuePlaces = 0;
         lacksHashes = false;
@@ -133,7 +139,12 @@ final class GraphWriter implements WriteContext {
         if (lacksHashes) {
             out.truncate(start);
             graphs.newWriter(new GraphNumbering(), null).writeCall(out, values, what, Hashes.ALL);
-        } else if (untried != null) {
+            return;
+        }
+        if (keys != null) {
+            keys.run(graphs, "cannot copy " + what, () -> orderCheck(start));
+        }
+        if (untried != null) {
             graphs.newReader().readValues(writtenFrom(start));
             untried.forEach(ObjectCodec::markTried);
         }
@@ -152,6 +163,8 @@ final class GraphWriter implements WriteContext {
         ObjectCodec codec = codecs.ofBody(body.getClass());
         int start = to.size();
         begin(to, Purpose.STATE, Hashes.ALL, new Object[] {body});
+        this.body = body;
+        bodyDropsFields = codec.dropsFields();
         out.u8(Tag.VERSION).u8(1);
         try {
             if (codec.dropsFields()) {
@@ -165,20 +178,28 @@ final class GraphWriter implements WriteContext {
             }
             open(body, codec.forValue(body));
             walk();
-            unrepeatableIf(keys != null || carried != null);
+            unrepeatableIf((keys != null && !keys.isEmpty()) || carried != null);
             if (keys != null) {
-                keys.run(graphs, "cannot save " + body.getClass().getName());
+                keys.run(graphs, "cannot save " + body.getClass().getName(), () -> orderCheck(start));
             }
             if (carried != null) {
                 graphs.setCarried(body, carried);
             }
             if (untried != null) {
-                graphs.newReader().readState(writtenFrom(start), codec.scratch());
+                graphs.newReader().readTrial(writtenFrom(start), body, Reading.TRIAL);
                 untried.forEach(ObjectCodec::markTried);
             }
         } catch (ValueException e) {
             throw e.refusal("cannot save " + body.getClass().getName() + top.path(top.begun - 1));
         }
+    }
+
+    private TransientOrderCheck orderCheck(int start) {
+        return new TransientOrderCheck(codecs, numbering.table().objects(), body, reading -> {
+            GraphReader reader = graphs.newReader();
+            reader.readTrial(writtenFrom(start), body, reading);
+            return reader.table().objects();
+        });
     }
 
     private In writtenFrom(int start) {
@@ -240,6 +261,9 @@ final class GraphWriter implements WriteContext {
         if (codec instanceof ObjectCodec object && !object.isOrdinary()) {
             codec = inspect(value, object);
         }
+        if (value == body && bodyDropsFields) {
+            keys().noteBody(top);
+        }
         if (purpose == Purpose.CALL && codec.isJdkObject() && isBare() && MeetingPlaces.includes(value.getClass())) {
             throw MeetingPlaces.refusal(value.getClass());
         }
@@ -278,12 +302,18 @@ final class GraphWriter implements WriteContext {
         if (codec instanceof ObjectCodec object && object.dropsFields() && purpose != Purpose.COMPARISON) {
             if (purpose == Purpose.STATE) {
                 unrepeatableIf(true);
-                keys = keys == null ? new KeyCheck() : keys;
-                keys.note(top);
+                keys().notePart(top);
+            } else {
+                keys().noteInCall(top);
             }
             checkTransients(value, object);
         }
         return codec;
+    }
+
+    private KeyCheck keys() {
+        keys = keys == null ? new KeyCheck() : keys;
+        return keys;
     }
 
     private boolean needsHash(Object value, TypeCodec codec) {
@@ -313,11 +343,7 @@ final class GraphWriter implements WriteContext {
     }
 
     boolean mayChangeHash(@Nullable Object key) {
-        if (key == null || key instanceof String || key instanceof Integer || key instanceof Long) {
-            return false;
-        }
-        TypeCodec codec = codecs.of(key.getClass());
-        return codec.hasIdentity() && !codec.is(TypeCodec.IMMUTABLE);
+        return DistinctKeys.mayChange(key, codecs);
     }
 
     private void writeLongString(String text) {
@@ -427,12 +453,7 @@ final class GraphWriter implements WriteContext {
         }
         if (mutable < parts.length) {
             unrepeatableIf(true);
-            Set<@Nullable Object> keys = HashSet.newHashSet(parts.length / stride);
-            for (int i = first; i < parts.length; i += stride) {
-                if (!keys.add(parts[i])) {
-                    throw KeyErrors.keysCollapsed();
-                }
-            }
+            DistinctKeys.require(parts, first, stride);
         }
     }
 

@@ -1,20 +1,28 @@
 package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.keys.DistinctKeys;
+import dev.weft.values.keys.KeyErrors;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.Classes;
 import dev.weft.wire.In;
 import java.util.Collection;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /**
- * Refuses a state whose keys would be lost on loading because they depend on transient fields. Only a trial copy can
- * tell, so it is made only of the collections that have such a field in or near a key.
+ * Refuses a graph whose keys would be lost or out of order in a copy because they depend on transient fields. Only a trial copy
+ * can tell, so one is made only if a collection has such a field in or near a key, or its comparator.
  */
 final class KeyCheck {
     /** How far below a key, or a comparator, a transient field is looked for. */
@@ -27,34 +35,74 @@ final class KeyCheck {
         }
     };
 
+    /** The sets and maps of a state that are copied by themselves, to see if the copies find their keys. */
     private final IdentityHashMap<Object, WalkNode> doubtful = new IdentityHashMap<>();
 
-    /** The value that the parent is writing loses some fields. */
-    void note(WalkNode parent) {
+    /** The collections that need a {@link TransientOrderCheck}. */
+    private final Set<WalkNode> ordered = new LinkedHashSet<>();
+
+    /** The value that the parent is writing is a part of a state, and loses some fields. */
+    void notePart(WalkNode parent) {
+        forEachKeyed(parent, (node, index) -> {
+            if (node.value() instanceof Queue) {
+                ordered.add(node);
+            } else if (isKey(node, index)) {
+                doubtful.put(node.value(), node);
+            }
+        });
+    }
+
+    /** The value that the parent is writing is in a call, and loses some fields. A call's hash keys are checked as they are read. */
+    void noteInCall(WalkNode parent) {
+        forEachKeyed(parent, (node, _) -> {
+            if (node.codec().is(TypeCodec.ORDERED)) {
+                ordered.add(node);
+            }
+        });
+    }
+
+    /** The value that the parent is writing is the shared object itself, which loses some fields. */
+    void noteBody(WalkNode parent) {
+        forEachKeyed(parent, (node, index) -> {
+            if (node.codec().is(TypeCodec.ORDERED) || (node != parent && isKey(node, index))) {
+                ordered.add(node);
+            }
+        });
+    }
+
+    /** Shows the action each collection near above that has the value in a key or its comparator, and which part that is. */
+    private static void forEachKeyed(WalkNode parent, ObjIntConsumer<WalkNode> action) {
         int index = parent.begun - 1;
         WalkNode node = parent;
         for (int i = 0; node != null && i < DISTANCE; i++, index = node.index, node = node.parent()) {
-            if (isKey(node, index)) {
+            int first = node.codec() instanceof ObjectCodec object ? object.references().length : 0;
+            if (node.codec().is(TypeCodec.SETTLES | TypeCodec.ORDERED)
+                    && index >= first
+                    && (!(node.value() instanceof Map) || index == first || (node.parts().length - index) % 2 == 0)) {
                 node.keep();
-                doubtful.put(node.value(), node);
+                action.accept(node, index);
             }
         }
     }
 
     private static boolean isKey(WalkNode node, int index) {
-        boolean wrapper = node.codec() instanceof ObjectCodec object && !object.hasJdkSuperclass();
-        boolean keyed = node.value() instanceof Set
-                || (node.value() instanceof Map && (index == 0 || (node.parts().length - index) % 2 == 0));
         Object key = node.parts()[index];
-        return keyed
-                && !wrapper
-                && key != null
+        return key != null
                 && (node.value() instanceof SortedSet
                         || node.value() instanceof SortedMap
                         || HAS_EQUALS.get(key.getClass()));
     }
 
-    void run(GraphCodec graphs, String subject) {
+    boolean isEmpty() {
+        return doubtful.isEmpty() && ordered.isEmpty();
+    }
+
+    void run(GraphCodec graphs, String subject, Supplier<TransientOrderCheck> orders) {
+        WalkNode dependent = ordered.isEmpty() ? null : orders.get().maybeDependent(List.copyOf(ordered));
+        if (dependent != null) {
+            throw KeyErrors.transientKeys(null).refusal(subject + dependent.path(-1));
+        }
+        doubtful.keySet().removeIf(collection -> DistinctKeys.isExcused(keys(collection)));
         if (doubtful.isEmpty()) {
             return;
         }

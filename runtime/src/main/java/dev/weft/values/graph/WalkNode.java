@@ -4,8 +4,10 @@ import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +36,20 @@ final class WalkNode extends GraphNode {
     /** While reading: the value's number. */
     int number;
 
-    /** While reading: the value is in use, and stands in for the saved one. */
-    boolean isReused;
+    /** While reading: the number after those of all its parts. */
+    int end;
+
+    /** While reading: the lowest number of an unfinished object that it or its parts refer to, or else its own. */
+    int lowest;
+
+    /** While reading: where {@link TypeCodec#fill} began in the head; negative until then. */
+    int filledFrom;
+
+    /** While reading: the value has yet to be resolved. */
+    boolean resolves;
+
+    /** While reading: those that have mentioned the value since it was filled, and before it was resolved. */
+    private @Nullable List<WalkNode> holders;
 
     /** While reading: the value is in use and already right, so its parts are only passed over. */
     boolean leftAlone;
@@ -49,6 +63,8 @@ final class WalkNode extends GraphNode {
         reset(codec, value, parts);
         index = parent == null ? 0 : parent.begun - 1;
         begun = 0;
+        filledFrom = -1;
+        holders = null;
         return this;
     }
 
@@ -70,6 +86,31 @@ final class WalkNode extends GraphNode {
         for (WalkNode node = this; node.parent != null && node.parent.child == node; node = node.parent) {
             node.parent.child = null;
         }
+    }
+
+    void addHolder(WalkNode holder) {
+        holders = holders == null ? new ArrayList<>() : holders;
+        if (holders.isEmpty() || holders.getLast() != holder) {
+            holder.keep();
+            holders.add(holder);
+        }
+    }
+
+    /** Puts the object among the parts of those that have mentioned this value. Returns all holders that are filled already. */
+    List<WalkNode> replaceInHolders(Object resolved) {
+        List<WalkNode> all = new ArrayList<>(holders == null ? List.of() : holders);
+        for (WalkNode holder : all) {
+            Arrays.asList(holder.parts()).replaceAll(part -> part == value() ? resolved : part);
+        }
+        all.add(Objects.requireNonNull(parent));
+        all.removeIf(holder -> holder.filledFrom < 0);
+        return all;
+    }
+
+    /** Makes it ready to be filled again. */
+    WalkNode rewound() {
+        head().rewind(filledFrom);
+        return this;
     }
 
     /** Lets go of the graph. Only the first few levels are kept for the next. */

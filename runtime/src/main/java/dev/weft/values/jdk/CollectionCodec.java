@@ -12,16 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,14 +59,10 @@ public class CollectionCodec extends TypeCodec {
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
         @Nullable Object[] parts = partsOf(value);
-        if (is(SETTLES) && (value instanceof Map || value instanceof Set) && !isSorted(value)) {
+        if (is(SETTLES)) {
             writer.requireDistinct(parts, offset(), value instanceof Map ? 2 : 1);
         }
         return parts;
-    }
-
-    private static boolean isSorted(Object value) {
-        return value instanceof SortedMap || value instanceof SortedSet;
     }
 
     private @Nullable Object[] partsOf(Object value) {
@@ -133,17 +125,21 @@ public class CollectionCodec extends TypeCodec {
 
     @Override
     public void settle(GraphNode node) {
-        @Nullable Object[] parts = node.parts();
-        if (node.value() instanceof Map<?, ?> map) {
+        addAll(node.value(), node.parts());
+    }
+
+    /** Replaces the collection's contents. */
+    final void addAll(Object collection, @Nullable Object[] parts) {
+        if (collection instanceof Map<?, ?> map) {
             map.clear();
             for (int i = offset(); i < parts.length; i += 2) {
                 ((Map<@Nullable Object, @Nullable Object>) map).put(parts[i], parts[i + 1]);
             }
-        } else if (node.value() instanceof List<?> list) {
+        } else if (collection instanceof List<?> list) {
             list.clear();
             ((List<@Nullable Object>) list).addAll(Arrays.asList(parts));
         } else {
-            var elements = (Collection<@Nullable Object>) node.value();
+            var elements = (Collection<@Nullable Object>) collection;
             elements.clear();
             for (int i = offset(); i < parts.length; i++) {
                 elements.add(parts[i]);
@@ -151,26 +147,36 @@ public class CollectionCodec extends TypeCodec {
         }
     }
 
-    /** Keys that have come to compare equal all stay, in their saved order, as they would in one process. */
     @Override
-    public boolean keepTies(GraphNode node) {
-        if (first == null || !isSorted(node.value())) {
-            return false;
+    public void keepAll(GraphNode node, boolean callsKeys) {
+        @Nullable Object[] parts = node.parts().clone();
+        for (int i = offset(); i < parts.length; i += node.value() instanceof Map ? 2 : 1) {
+            parts[i] = new StandIn(parts[i], i, callsKeys);
         }
-        Comparator<Object> append = (_, _) -> 1;
-        first.set(ownerOfFirst(node.value()), append);
-        settle(node);
-        first.set(ownerOfFirst(node.value()), node.parts()[0]);
-        return true;
+        GraphNode standingIn = new GraphNode(this);
+        standingIn.reset(this, node.value(), parts);
+        settle(standingIn);
+        StandIn.replaceIn(node.value());
+    }
+
+    @Override
+    public List<@Nullable Object> keys(GraphNode node) {
+        return keys(node.value(), node.parts());
+    }
+
+    /** The keys, or else the elements, among the parts of such a collection. */
+    public final List<@Nullable Object> keys(Object collection, @Nullable Object[] parts) {
+        List<@Nullable Object> keys = new ArrayList<>();
+        for (int i = offset(); i < parts.length; i += collection instanceof Map ? 2 : 1) {
+            keys.add(parts[i]);
+        }
+        return keys;
     }
 
     @Override
     public boolean isIntact(GraphNode node, boolean thorough) {
         int stride = node.value() instanceof Map ? 2 : 1;
         Collection<?> keys = node.value() instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) node.value();
-        if (!(keys instanceof Set)) {
-            return true;
-        }
         for (int i = offset(); thorough && i < node.parts().length; i += stride) {
             if (!keys.contains(node.parts()[i])) {
                 return false;

@@ -131,7 +131,9 @@ final class HashTables {
                 parts.add(entry.getValue());
                 parts.add(entry.getKey());
             }
-            return parts.reversed().toArray();
+            Object[] reversed = parts.reversed().toArray();
+            writer.requireDistinct(reversed, 0, 2);
+            return reversed;
         }
 
         @Override

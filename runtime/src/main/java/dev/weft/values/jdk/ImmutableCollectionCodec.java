@@ -45,7 +45,9 @@ public final class ImmutableCollectionCodec extends CollectionCodec {
             writer.out().bool(allowsNulls.bits(value) != 0);
         }
         if (table != null) {
-            return inProbeOrder((Object[]) table.require(value));
+            Object[] parts = inProbeOrder((Object[]) table.require(value));
+            writer.requireDistinct(parts, 0, stride);
+            return parts;
         }
         @Nullable Object[] parts = super.write(value, writer);
         // A pair iterates backwards in half of all JVMs.

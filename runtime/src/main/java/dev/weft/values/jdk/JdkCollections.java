@@ -46,6 +46,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +93,7 @@ final class JdkCollections {
             case "concurrent.LinkedBlockingQueue" -> bounded(LinkedBlockingQueue.class, LinkedBlockingQueue::new);
             case "concurrent.LinkedBlockingDeque" -> bounded(LinkedBlockingDeque.class, LinkedBlockingDeque::new);
             case "concurrent.ArrayBlockingQueue" -> arrayQueues(name);
-            case "concurrent.DelayQueue" -> new CollectionCodec(name, KEYED, DelayQueue::new);
+            case "concurrent.DelayQueue" -> delayQueues();
             case "concurrent.PriorityBlockingQueue" -> sorted(PriorityBlockingQueue.class, PriorityBlockingQueue::new);
             case "concurrent.ConcurrentSkipListMap" -> sorted(ConcurrentSkipListMap.class, ConcurrentSkipListMap::new);
             case "concurrent.ConcurrentSkipListSet" ->
@@ -103,22 +104,30 @@ final class JdkCollections {
     }
 
     private static TypeCodec sorted(Class<?> type, Supplier<Object> empty) {
-        return new CollectionCodec(type.getName(), KEYED, empty, FieldSlot.of(type, "comparator"));
+        return new OrderedCodec(type, empty, FieldSlot.of(type, "comparator"), UnaryOperator.identity(), true);
+    }
+
+    private static TypeCodec delayQueues() {
+        FieldSlot heap = FieldSlot.of(DelayQueue.class, "q");
+        return new OrderedCodec(
+                DelayQueue.class,
+                DelayQueue::new,
+                FieldSlot.of(PriorityQueue.class, "comparator"),
+                heap::require,
+                false);
     }
 
     /** A sorted set is the keys of a map, and its views are sets of the same class over views of the map. */
     private static TypeCodec sortedSets(Class<?> type, Class<?> mapType, Supplier<Object> empty) {
         FieldSlot map = FieldSlot.of(type, "m");
-        return new CollectionCodec(type.getName(), KEYED, empty, FieldSlot.of(mapType, "comparator")) {
-            @Override
-            Object ownerOfFirst(Object set) {
-                Object backing = map.require(set);
-                if (backing.getClass() != mapType) {
-                    throw UnsupportedTypes.ofView(set);
-                }
-                return backing;
+        UnaryOperator<Object> owner = set -> {
+            Object backing = map.require(set);
+            if (backing.getClass() != mapType) {
+                throw UnsupportedTypes.ofView(set);
             }
+            return backing;
         };
+        return new OrderedCodec(type, empty, FieldSlot.of(mapType, "comparator"), owner, true);
     }
 
     private static TypeCodec linkedHashMaps(String name) {

@@ -3,6 +3,7 @@ package dev.weft.values.object;
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.Step;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.Primitive;
@@ -26,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +47,16 @@ public final class EvolvedCodec extends TypeCodec {
     private final List<FieldEntry> savedReferences;
     private final Set<String> carried = new HashSet<>();
     private final List<FieldSlot> retyped = new ArrayList<>();
-    private final List<Consumer<GraphNode>> initialisers = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
+    private final Set<Field> addedFields = new HashSet<>();
 
     /** For a saved field, the added field that may be the same one under a new name. */
     private final Map<String, String> lookalikes = new HashMap<>();
 
     private EvolvedCodec(TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written) {
-        super(today.layout().withFields(written.values()), SETTLES | (today.is(HOOKED) ? HOOKED : 0));
+        super(
+                today.layout().withFields(written.values()),
+                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES));
         this.today = today;
         this.saved = savedLayout.fields();
         this.savedReferences = referencesIn(saved);
@@ -72,15 +76,17 @@ public final class EvolvedCodec extends TypeCodec {
                 }
             }
         }
+        steps.add(new Check());
         ConstructorAnalysis constructors = new ConstructorAnalysis(today.type());
         // In the order of the source, since one initialiser may use another's field.
         for (Field field : Fields.of(today.type())) {
             for (String name : added.keySet()) {
                 FieldSlot slot = Objects.requireNonNull(today.slots().get(name));
                 if (slot.field().equals(field)) {
+                    addedFields.add(field);
                     Optional.ofNullable(Initialisers.maybeOfAdded(
                                     constructors, field, layout().form() == TypeLayout.Form.BODY))
-                            .ifPresent(initialisers::add);
+                            .ifPresent(steps::add);
                 }
             }
         }
@@ -191,17 +197,65 @@ public final class EvolvedCodec extends TypeCodec {
                 + " again; or, if its data is not wanted, declare " + old + " as a transient field");
     }
 
+    /** What needs the object's parts to be complete. */
+    private final class Check implements Step {
+        @Override
+        public Kind kind() {
+            return Kind.CHECK;
+        }
+
+        @Override
+        public boolean seesState() {
+            return false;
+        }
+
+        @Override
+        public void run(GraphNode node) {
+            if (!carried.isEmpty()) {
+                today.carried().loosen(node.value());
+            }
+            for (FieldSlot slot : retyped) {
+                Conversions.checkContents(slot.get(node.value()), slot.field());
+            }
+        }
+    }
+
+    @Override
+    public List<Step> steps(GraphNode node) {
+        List<Step> own = today.steps(node);
+        return own.isEmpty()
+                ? steps
+                : Stream.concat(steps.stream(), own.stream()).toList();
+    }
+
+    @Override
+    public Set<Field> addedFields() {
+        return addedFields;
+    }
+
     @Override
     public void settle(GraphNode node) {
-        if (!carried.isEmpty()) {
-            today.carried().loosen(node.value());
-        }
-        today.settleBase(node);
-        for (FieldSlot slot : retyped) {
-            Conversions.checkContents(slot.get(node.value()), slot.field());
-        }
-        initialisers.forEach(initialiser -> initialiser.accept(node));
-        today.initialiseTransients(node);
+        today.settle(node);
+    }
+
+    @Override
+    public void keepAll(GraphNode node, boolean callsKeys) {
+        today.keepAll(node, callsKeys);
+    }
+
+    @Override
+    public List<@Nullable Object> keys(GraphNode node) {
+        return today.keys(node);
+    }
+
+    @Override
+    public boolean reorder(GraphNode node) {
+        return today.reorder(node);
+    }
+
+    @Override
+    public boolean survivesResolve(ValueException failure) {
+        return today.survivesResolve(failure);
     }
 
     @Override

@@ -2,8 +2,11 @@ package dev.weft.values.object;
 
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.bytecode.FieldReads;
 import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.Step;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -15,11 +18,14 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StackInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
@@ -30,11 +36,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +58,13 @@ final class Initialisers {
     private static final String LOMBOK_DEFAULT = "$default$";
 
     /** Null if the field may start as null or zero. Throws if only a constructor could give it its value. */
-    static @Nullable Consumer<GraphNode> maybeOfAdded(ConstructorAnalysis constructors, Field field, boolean isBody) {
+    static @Nullable Step maybeOfAdded(ConstructorAnalysis constructors, Field field, boolean isBody) {
         if (field.getDeclaringClass().isRecord()) {
             return maybeOfComponent(constructors, field);
         }
         MethodHandle expression = maybeLombokDefault(field);
         if (expression != null) {
-            return assignment(new FieldSlot(field), expression);
+            return assignment(Step.Kind.ADDED_FIELD, field, expression, List.of(), constructors);
         }
         List<CodeElement> statement = maybeStatement(constructors, field);
         // A transient field of a library's entry was not saved at first, and such a state must still open.
@@ -77,12 +85,11 @@ final class Initialisers {
         if (makesLambda(statement) || (isBody && constructors.callsItself(statement))) {
             throw cannotRunAlone(field, null);
         }
-        return assignment(new FieldSlot(field), define(statement, field));
+        return assignment(Step.Kind.ADDED_FIELD, field, define(statement, field), statement, constructors);
     }
 
     /** Null if the field has no initialiser that can run again. */
-    static @Nullable Consumer<GraphNode> maybeOfTransient(
-            ConstructorAnalysis constructors, Field field, boolean isBody) {
+    static @Nullable Step maybeOfTransient(ConstructorAnalysis constructors, Field field, boolean isBody) {
         MethodHandle expression = maybeLombokDefault(field);
         List<CodeElement> statement = expression == null ? maybeStatement(constructors, field) : null;
         if (statement != null && !(isBody && constructors.hasEffects(statement))) {
@@ -92,11 +99,12 @@ final class Initialisers {
                 return null;
             }
         }
-        return expression == null ? null : assignment(new FieldSlot(field), expression);
+        List<CodeElement> code = statement == null ? List.of() : statement;
+        return expression == null ? null : assignment(Step.Kind.TRANSIENT_FIELD, field, expression, code, constructors);
     }
 
     /** As in Java's serialisation, the canonical constructor decides what null or zero becomes, if it looks at it. */
-    private static @Nullable Consumer<GraphNode> maybeOfComponent(ConstructorAnalysis constructors, Field field) {
+    private static @Nullable Step maybeOfComponent(ConstructorAnalysis constructors, Field field) {
         Class<?> type = field.getDeclaringClass();
         List<FieldSlot> components = Stream.of(type.getRecordComponents())
                 .map(component -> FieldSlot.of(type, component.getName()))
@@ -120,36 +128,81 @@ final class Initialisers {
                 components.stream()
                         .<Class<?>>map(slot -> slot.field().getType())
                         .toList());
-        return node -> {
-            try {
-                Object made = JdkAccess.LOOKUP
-                        .findConstructor(type, canonical)
-                        .asFixedArity()
-                        .invokeWithArguments(components.stream()
-                                .map(slot -> slot.get(node.value()))
-                                .toArray());
-                added.copy(made, node.value());
-            } catch (Error e) {
-                throw e;
-            } catch (Throwable e) {
-                throw new ValueException(
-                        "the constructor threw " + e + " when the new component " + Fields.name(field)
-                                + " was null or zero. Let it put a default in its place",
-                        e);
+        return new Step() {
+            @Override
+            public Kind kind() {
+                return Kind.ADDED_FIELD;
+            }
+
+            @Override
+            public String field() {
+                return field.getName();
+            }
+
+            @Override
+            public void run(GraphNode node) {
+                try {
+                    Object made = JdkAccess.LOOKUP
+                            .findConstructor(type, canonical)
+                            .asFixedArity()
+                            .invokeWithArguments(components.stream()
+                                    .map(slot -> slot.get(node.value()))
+                                    .toArray());
+                    added.copy(made, node.value());
+                } catch (Error e) {
+                    throw e;
+                } catch (Throwable e) {
+                    throw new ValueException(
+                            "the constructor threw " + e + " when the new component " + Fields.name(field)
+                                    + " was null or zero. Let it put a default in its place",
+                            e);
+                }
             }
         };
     }
 
-    private static Consumer<GraphNode> assignment(FieldSlot slot, MethodHandle expression) {
-        return node -> {
-            try {
-                slot.set(node.value(), expression.invoke(node.self()));
-            } catch (Error e) {
-                throw e;
-            } catch (Throwable e) {
-                throw new ValueException("the initialiser of " + Fields.name(slot.field()) + " threw " + e, e);
+    private static Initialiser assignment(
+            Step.Kind kind,
+            Field field,
+            MethodHandle expression,
+            List<CodeElement> statement,
+            ConstructorAnalysis constructors) {
+        boolean seesState = usesThis(statement);
+        Set<String> reads =
+                seesState ? FieldReads.of(statement, field.getDeclaringClass().getClassLoader()) : Set.of();
+        return new Initialiser(
+                kind,
+                new FieldSlot(field),
+                expression,
+                seesState,
+                reads,
+                () -> firstValues(field.getDeclaringClass(), reads, constructors));
+    }
+
+    /** The statement's first instruction loads {@code this} only for the assignment, unless it is duplicated. */
+    private static boolean usesThis(List<CodeElement> statement) {
+        return statement.stream()
+                        .skip(1)
+                        .anyMatch(element -> element instanceof LoadInstruction load && load.slot() == 0)
+                || (statement.size() > 1 && statement.get(1) instanceof StackInstruction);
+    }
+
+    /** The initialisers of those saved fields that need nothing but the JDK, and so have no effect. */
+    private static List<Initialiser> firstValues(Class<?> type, Set<String> names, ConstructorAnalysis constructors) {
+        List<Initialiser> found = new ArrayList<>();
+        for (Field field : Fields.of(type)) {
+            List<CodeElement> statement = names.contains(field.getName()) && !Modifier.isTransient(field.getModifiers())
+                    ? maybeStatement(constructors, field)
+                    : null;
+            if (statement != null
+                    && !usesThis(statement)
+                    && statement.stream()
+                            .allMatch(element -> !(element instanceof InvokeInstruction call)
+                                    || call.owner().asInternalName().startsWith("java/"))) {
+                found.add(assignment(Step.Kind.ADDED_FIELD, field, define(statement, field), statement, constructors));
             }
-        };
+        }
+        return found;
     }
 
     private static @Nullable MethodHandle maybeLombokDefault(Field field) {
@@ -212,16 +265,20 @@ final class Initialisers {
 
     /** The shortest tail of the code that leaves {@code this} and a value on the stack, if it needs no arguments. */
     private static @Nullable List<CodeElement> maybeTail(List<CodeElement> code, Field field) {
+        // The locals that the tail reads before it sets them. A switch on text and a pattern have some of their own.
+        BitSet needed = new BitSet();
         for (int start = code.size() - 1; start >= 0; start--) {
-            CodeElement first = code.get(start);
-            if (first instanceof LoadInstruction load) {
-                if (load.slot() != 0) {
-                    return null;
+            switch (code.get(start)) {
+                case StoreInstruction store -> needed.clear(store.slot());
+                case IncrementInstruction step -> needed.set(step.slot());
+                case LoadInstruction load when load.slot() != 0 -> needed.set(load.slot());
+                case LoadInstruction _ -> {
+                    List<CodeElement> tail = code.subList(start, code.size());
+                    if (maybeCompile(tail, field) != null) {
+                        return needed.isEmpty() ? tail : null;
+                    }
                 }
-                List<CodeElement> tail = code.subList(start, code.size());
-                if (maybeCompile(tail, field) != null) {
-                    return tail;
-                }
+                default -> {}
             }
         }
         return null;
@@ -258,7 +315,9 @@ final class Initialisers {
             MethodHandles.Lookup defined = JdkAccess.LOOKUP
                     .in(field.getDeclaringClass())
                     .defineHiddenClass(
-                            Objects.requireNonNull(maybeCompile(statement, field)),
+                            Weaving.weave(
+                                    Objects.requireNonNull(maybeCompile(statement, field)),
+                                    field.getDeclaringClass().getClassLoader()),
                             true,
                             MethodHandles.Lookup.ClassOption.NESTMATE);
             return defined.findStatic(defined.lookupClass(), "value", signature(field));

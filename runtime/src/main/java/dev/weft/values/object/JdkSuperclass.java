@@ -8,6 +8,7 @@ import dev.weft.values.reflect.ShallowCopier;
 import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +46,14 @@ final class JdkSuperclass {
         node.setSuperclass(plain);
     }
 
-    void settle(GraphNode node) {
-        GraphNode plain = Objects.requireNonNull(node.superclass());
-        codec.settle(plain);
+    /** Does the work on the plain object, and moves the result across. */
+    void change(GraphNode node, Consumer<GraphNode> work) {
+        GraphNode plain = plain(node);
+        work.accept(plain);
         copier.copy(plain.value(), node.value());
     }
 
-    boolean isIntact(GraphNode node, boolean thorough) {
-        return codec.isIntact(Objects.requireNonNull(node.superclass()), thorough);
+    static GraphNode plain(GraphNode node) {
+        return Objects.requireNonNull(node.superclass());
     }
 }

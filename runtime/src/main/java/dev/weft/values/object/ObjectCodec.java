@@ -3,6 +3,7 @@ package dev.weft.values.object;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.Step;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.TypeLayout;
@@ -42,8 +43,6 @@ public final class ObjectCodec extends TypeCodec {
     private final TransientFields transients;
     private final HashUse hashUse;
 
-    private boolean isUntried;
-
     private final boolean isWoven;
 
     private final boolean keepsHashes;
@@ -74,7 +73,6 @@ public final class ObjectCodec extends TypeCodec {
         mayBeSentinel = base == null && mayBeSentinel(type, slots.values());
         mayBeFixed = base == null && mayBeFixed(type, slots.values());
         dropsFields = transients.any();
-        isUntried = transients.needHooks();
         isWoven = base == null
                 && slots.values().stream()
                         .map(slot -> slot.field())
@@ -153,12 +151,15 @@ public final class ObjectCodec extends TypeCodec {
         boolean isBody = form == TypeLayout.Form.BODY;
         // Filling an object again would leave in its transient fields what was undone.
         boolean refillable = base == null && (isBody || !transients.any());
-        boolean hooked = form == TypeLayout.Form.OBJECT
-                && (transients.needHooks() || SerialHooks.of(type).resolves());
+        boolean resolves =
+                form == TypeLayout.Form.OBJECT && SerialHooks.of(type).resolves();
+        boolean hooked = resolves || (form == TypeLayout.Form.OBJECT && transients.needHooks());
         return (immutable ? IMMUTABLE : 0)
                 | (refillable ? REFILLABLE : 0)
                 | (hooked ? HOOKED : 0)
-                | (transients.needWork() || (base != null && base.codec.is(SETTLES)) ? SETTLES : 0);
+                | (resolves ? RESOLVES : 0)
+                | (transients.steps().isEmpty() ? 0 : REBUILDS)
+                | (base == null ? 0 : base.codec.traitsAmong(SETTLES | ORDERED));
     }
 
     /** Whether objects of this class cannot change, and have nothing but their identity to be told apart by. */
@@ -224,17 +225,28 @@ public final class ObjectCodec extends TypeCodec {
 
     /** Whether its serialisation hooks are needed, and no copy has yet shown that they work. */
     public boolean isUntried() {
-        return isUntried;
+        return transients.areUntried();
     }
 
-    /** Threads may race here: the worst is another trial. */
     public void markTried() {
-        isUntried = false;
+        transients.markTried();
     }
 
     /** Whether its class extends a JDK class that has a codec of its own. */
     public boolean hasJdkSuperclass() {
         return base != null;
+    }
+
+    /** The codec of that JDK class, whose parts follow those of the fields. */
+    public @Nullable TypeCodec jdkCodec() {
+        return base == null ? null : base.codec;
+    }
+
+    /** Gives one object of the class what another has in the fields that are not written. */
+    public void copyTransients(Object from, Object to) {
+        if (type.isInstance(to)) {
+            transients.copy(from, to);
+        }
     }
 
     /** Whether its {@code hashCode} is Object's. */
@@ -368,21 +380,40 @@ public final class ObjectCodec extends TypeCodec {
 
     @Override
     public void settle(GraphNode node) {
-        settleBase(node);
-        initialiseTransients(node);
-    }
-
-    void settleBase(GraphNode node) {
-        if (base != null && base.codec.is(SETTLES)) {
-            base.settle(node);
+        if (base != null) {
+            base.change(node, base.codec::settle);
         }
     }
 
-    void initialiseTransients(GraphNode node) {
-        if (node.needsInitialisers()) {
-            transients.rebuild(node);
-            node.setNeedsInitialisers(false);
+    @Override
+    public void keepAll(GraphNode node, boolean callsKeys) {
+        if (base != null) {
+            base.change(node, plain -> base.codec.keepAll(plain, callsKeys));
         }
+    }
+
+    @Override
+    public List<@Nullable Object> keys(GraphNode node) {
+        return base == null ? List.of() : base.codec.keys(JdkSuperclass.plain(node));
+    }
+
+    @Override
+    public boolean reorder(GraphNode node) {
+        boolean filledAgain = base != null && base.codec.reorder(JdkSuperclass.plain(node));
+        if (base != null && filledAgain) {
+            base.change(node, _ -> {});
+        }
+        return filledAgain;
+    }
+
+    @Override
+    public List<Step> steps(GraphNode node) {
+        return node.needsInitialisers() ? transients.steps() : List.of();
+    }
+
+    @Override
+    public boolean survivesResolve(ValueException failure) {
+        return transients.survive(failure);
     }
 
     @Override
@@ -394,7 +425,7 @@ public final class ObjectCodec extends TypeCodec {
 
     @Override
     public boolean isIntact(GraphNode node, boolean thorough) {
-        return base == null || base.isIntact(node, thorough);
+        return base == null || base.codec.isIntact(JdkSuperclass.plain(node), thorough);
     }
 
     @Override

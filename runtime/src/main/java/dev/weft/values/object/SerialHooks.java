@@ -5,18 +5,25 @@ import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.JdkAccess;
 import java.io.IOException;
+import java.io.InvalidObjectException;
 import java.io.NotActiveException;
 import java.io.ObjectInputStream;
 import java.io.ObjectInputValidation;
+import java.io.ObjectStreamException;
 import java.io.Serializable;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * gives the one instance of a singleton or an interned value.
  */
 public final class SerialHooks {
+    private static final int MOST_CAUSES = 16;
+
     private static final ClassValue<SerialHooks> HOOKS = new ClassValue<>() {
         @Override
         protected SerialHooks computeValue(Class<?> type) {
@@ -51,8 +60,30 @@ public final class SerialHooks {
             }
         }
         readResolve = maybeInherited(type, "readResolve");
-        writeReplace =
+        MethodHandle replace =
                 type.isHidden() || !ClassFiles.equalsOnlyItself(type) ? null : maybeInherited(type, "writeReplace");
+        writeReplace = replace != null && mayGiveItsKindBack(type) ? replace : null;
+    }
+
+    /** A stand-in that cannot resolve to the class is not asked for, since making it may have effects, as a lazy value's has. */
+    private static boolean mayGiveItsKindBack(Class<?> type) {
+        List<String> made = ClassFiles.chain(type).stream()
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> method.methodName().equalsString("writeReplace"))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .flatMap(element -> element instanceof NewObjectInstruction object
+                        ? Stream.of(object.className().asInternalName().replace('/', '.'))
+                        : null)
+                .toList();
+        return made.isEmpty() || made.stream().anyMatch(name -> hasReadResolve(name, type.getClassLoader()));
+    }
+
+    private static boolean hasReadResolve(String name, ClassLoader loader) {
+        try {
+            return maybeInherited(Class.forName(name, false, loader), "readResolve") != null;
+        } catch (ClassNotFoundException | LinkageError _) {
+            return false;
+        }
     }
 
     static SerialHooks of(Class<?> type) {
@@ -112,21 +143,41 @@ public final class SerialHooks {
         return reads() || readResolve != null;
     }
 
-    /** Runs {@code readObject} on an object that has its saved fields already. */
-    void read(Object value) {
+    /** Runs {@code readObject} on an object that has its saved fields already. Returns the validations that it registered. */
+    List<Runnable> read(Object value) {
         try {
             Filled stream = new Filled();
             for (MethodHandle hook : readObject) {
                 hook.invoke(value, stream);
             }
-            for (ObjectInputValidation validation : stream.validations) {
-                validation.validateObject();
-            }
+            return stream.validations.descendingMap().values().stream()
+                    .flatMap(List::stream)
+                    .<Runnable>map(validation -> () -> validate(validation))
+                    .toList();
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
             throw failed("readObject", e);
         }
+    }
+
+    private void validate(ObjectInputValidation validation) {
+        try {
+            validation.validateObject();
+        } catch (InvalidObjectException | RuntimeException e) {
+            throw failed("readObject", e);
+        }
+    }
+
+    /** Whether a file, the network or a database has failed, so that the same values may load at the next try. */
+    static boolean isFromOutside(ValueException failure) {
+        return Stream.iterate(failure.getCause(), Objects::nonNull, Throwable::getCause)
+                .limit(MOST_CAUSES)
+                .anyMatch(cause -> cause instanceof SQLException
+                        || cause instanceof InterruptedException
+                        || (cause instanceof IOException
+                                && cause.getClass() != IOException.class
+                                && !(cause instanceof ObjectStreamException)));
     }
 
     /** What stands for a copy that lacks its transient fields. */
@@ -193,7 +244,8 @@ public final class SerialHooks {
 
     /** A stream whose object has been filled, and that has nothing more in it. */
     private static final class Filled extends ObjectInputStream {
-        final List<ObjectInputValidation> validations = new ArrayList<>();
+        /** By priority. */
+        final TreeMap<Integer, List<ObjectInputValidation>> validations = new TreeMap<>();
 
         Filled() throws IOException {}
 
@@ -202,7 +254,7 @@ public final class SerialHooks {
 
         @Override
         public void registerValidation(ObjectInputValidation validation, int priority) {
-            validations.add(validation);
+            validations.computeIfAbsent(priority, _ -> new ArrayList<>()).add(validation);
         }
 
         @Override

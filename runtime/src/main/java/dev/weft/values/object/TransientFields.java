@@ -2,6 +2,7 @@ package dev.weft.values.object;
 
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.Step;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
@@ -21,15 +22,43 @@ import org.jspecify.annotations.Nullable;
  * since its copy would fail or answer wrongly only later.
  */
 final class TransientFields {
-    private final List<Consumer<GraphNode>> initialisers = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
     private final List<Lost> lost = new ArrayList<>();
     private final SerialHooks hooks;
+    private final List<FieldSlot> slots;
     private final boolean any;
+
+    /** Threads may race here: the worst is another trial. */
+    private boolean areTried;
 
     private record Lost(FieldSlot slot, boolean byFilling) {}
 
+    private final class Hook implements Step {
+        private final Consumer<GraphNode> code;
+
+        Hook(Consumer<GraphNode> code) {
+            this.code = code;
+        }
+
+        @Override
+        public Kind kind() {
+            return Kind.HOOK;
+        }
+
+        @Override
+        public void run(GraphNode node) {
+            code.accept(node);
+        }
+
+        @Override
+        public boolean recover(GraphNode node, ValueException failure) {
+            return survive(failure);
+        }
+    }
+
     TransientFields(Class<?> type, List<Field> fields, boolean isBody) {
         hooks = SerialHooks.of(type);
+        slots = fields.stream().map(FieldSlot::new).toList();
         any = !fields.isEmpty();
         if (!any) {
             return;
@@ -39,9 +68,9 @@ final class TransientFields {
         boolean trusted = hooks.reads() || (hooks.mayRebuild() && !isBody) || Throwable.class.isAssignableFrom(type);
         boolean needsArguments = isBody || Classes.isAny(type, Map.class, Collection.class);
         for (Field field : fields) {
-            Consumer<GraphNode> initialiser = Initialisers.maybeOfTransient(constructors, field, isBody);
+            Step initialiser = Initialisers.maybeOfTransient(constructors, field, isBody);
             if (initialiser != null) {
-                initialisers.add(initialiser);
+                steps.add(initialiser);
             }
             if (trusted) {
                 continue;
@@ -53,6 +82,11 @@ final class TransientFields {
                 lost.add(new Lost(new FieldSlot(field), false));
             }
         }
+        if (hooks.reads()) {
+            steps.add(new Hook(node -> node.setValidations(hooks.read(node.self()).stream()
+                    .<Step>map(validation -> new Hook(_ -> validation.run()))
+                    .toList())));
+        }
     }
 
     /** Whether {@code transient} marks data here. A library's collection passes the habit on to its entries and inner views. */
@@ -63,12 +97,12 @@ final class TransientFields {
                 || (inner && Classes.isAny(type, Map.class, Collection.class));
     }
 
-    /** A count of changes is meant to stay behind. So is an argument that is only stored, unless a collection wraps it. */
+    /** A count of changes, which no constructor sets, is meant to stay behind. So is an argument that is only stored, unless a collection wraps it. */
     private static boolean isOnlySetAtBirth(ConstructorAnalysis constructors, Field field, boolean needsArguments) {
         boolean direct =
                 !constructors.assigning(field).isEmpty() && (needsArguments || !constructors.onlyPassOn(field));
         return field.getType().isPrimitive()
-                ? direct && !constructors.mayLeaveUnset(field)
+                ? direct
                 : (direct || constructors.assignElsewhere(field)) && !constructors.isLazy(field);
     }
 
@@ -76,12 +110,17 @@ final class TransientFields {
         return any;
     }
 
+    void copy(Object from, Object to) {
+        slots.forEach(slot -> slot.copy(from, to));
+    }
+
     boolean mayBeLost() {
         return !lost.isEmpty();
     }
 
-    boolean needWork() {
-        return !initialisers.isEmpty() || (any && hooks.reads());
+    /** The initialisers in the order of the source, and then {@code readObject}. */
+    List<Step> steps() {
+        return steps;
     }
 
     /** Whether code that was written for Java's serialisation runs on a copy. */
@@ -89,11 +128,22 @@ final class TransientFields {
         return any && hooks.mayRebuild();
     }
 
-    void rebuild(GraphNode node) {
-        initialisers.forEach(initialiser -> initialiser.accept(node));
-        if (any && hooks.reads()) {
-            hooks.read(node.self());
+    /** Whether those hooks are needed, and no copy has yet shown that they work. */
+    boolean areUntried() {
+        return !areTried && needHooks();
+    }
+
+    void markTried() {
+        areTried = true;
+    }
+
+    /** Whether a saved object goes on after a hook has thrown this. A trial would then refuse its every release. */
+    boolean survive(ValueException failure) {
+        if (SerialHooks.isFromOutside(failure)) {
+            return false;
         }
+        markTried();
+        return true;
     }
 
     /** Refuses an object that has something in them which its copy would need, and lack. */

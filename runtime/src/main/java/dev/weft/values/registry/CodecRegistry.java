@@ -2,6 +2,7 @@ package dev.weft.values.registry;
 
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
+import dev.weft.model.Ref;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.EnumCodec;
 import dev.weft.values.codec.ReadContext;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CodecRegistry {
     private final AppClasses classes;
+    private final SharedReferences references;
     private final JdkCodecs jdkCodecs;
     private final TypeCodec sharedObjects;
     private final TypeCodec threads;
@@ -70,6 +72,7 @@ public final class CodecRegistry {
     public CodecRegistry(AppClasses classes, SharedReferences references) {
         IdentityHashes.prepare();
         this.classes = classes;
+        this.references = references;
         jdkCodecs = new JdkCodecs(classes, references::identityMap, this::keepsIdentity);
         sharedObjects = new ReferenceCodec(ReferenceCodec.SHARED, references);
         threads = new ReferenceCodec(ReferenceCodec.THREAD, references);
@@ -103,6 +106,12 @@ public final class CodecRegistry {
         } catch (ValueException e) {
             throw e.refusal("cannot save " + type.getName());
         }
+    }
+
+    /** Whether both stand for one shared object. */
+    public boolean isSameShared(Object one, Object other) {
+        Ref ref = one.getClass() == other.getClass() ? references.refOf(one) : null;
+        return ref != null && ref.equals(references.refOf(other));
     }
 
     /** Whether the object itself may change, whatever its parts do. */

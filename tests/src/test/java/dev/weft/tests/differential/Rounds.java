@@ -14,6 +14,7 @@ import dev.weft.tests.differential.programs.LargeStates;
 import dev.weft.tests.differential.programs.Libraries;
 import dev.weft.tests.differential.programs.Lifecycle;
 import dev.weft.tests.differential.programs.Limits;
+import dev.weft.tests.differential.programs.Loads;
 import dev.weft.tests.differential.programs.Locks;
 import dev.weft.tests.differential.programs.Monitors;
 import dev.weft.tests.differential.programs.OwnThreads;
@@ -66,6 +67,7 @@ public final class Rounds {
             Habits.class,
             Libraries.class,
             Copies.class,
+            Loads.class,
             LargeStates.class,
             Freight.class,
             Lifecycle.class,

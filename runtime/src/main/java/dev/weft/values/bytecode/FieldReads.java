@@ -1,0 +1,85 @@
+package dev.weft.values.bytecode;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The instance fields that some code reads, itself or in the application's methods that it names. It may miss some. */
+public final class FieldReads {
+    private static final int MOST_METHODS = 100;
+
+    private final ClassLoader loader;
+    private final Set<String> fields = new HashSet<>();
+    private final Set<String> methods = new HashSet<>();
+    private final Map<String, Optional<ClassModel>> classes = new HashMap<>();
+    private final ArrayDeque<CodeElement> due = new ArrayDeque<>();
+
+    private FieldReads(ClassLoader loader) {
+        this.loader = loader;
+    }
+
+    /** The fields' names. */
+    public static Set<String> of(List<CodeElement> code, ClassLoader loader) {
+        FieldReads reads = new FieldReads(loader);
+        reads.due.addAll(code);
+        while (!reads.due.isEmpty()) {
+            reads.look(reads.due.poll());
+        }
+        return Set.copyOf(reads.fields);
+    }
+
+    private void look(CodeElement element) {
+        switch (element) {
+            case FieldInstruction access
+            when access.opcode() == Opcode.GETFIELD -> fields.add(access.name().stringValue());
+            case InvokeInstruction call ->
+                enter(
+                        call.owner().asSymbol(),
+                        call.name().stringValue(),
+                        call.type().stringValue());
+            case InvokeDynamicInstruction site ->
+                site.bootstrapArgs().forEach(argument -> {
+                    if (argument instanceof DirectMethodHandleDesc body) {
+                        enter(body.owner(), body.methodName(), body.lookupDescriptor());
+                    }
+                });
+            default -> {}
+        }
+    }
+
+    private void enter(ClassDesc owner, String name, String descriptor) {
+        String type = owner.descriptorString();
+        if (owner.isArray()
+                || type.startsWith("Ljava/")
+                || methods.size() == MOST_METHODS
+                || !methods.add(type + name + descriptor)) {
+            return;
+        }
+        classes.computeIfAbsent(
+                        type,
+                        _ -> Optional.ofNullable(ClassFiles.maybeOf(type.substring(1, type.length() - 1), loader)))
+                .ifPresent(model -> {
+                    for (MethodModel method : model.methods()) {
+                        if (method.methodName().equalsString(name)
+                                && method.methodType().equalsString(descriptor)) {
+                            due.addAll(ClassFiles.code(method));
+                            return;
+                        }
+                    }
+                    model.superclass().ifPresent(parent -> enter(parent.asSymbol(), name, descriptor));
+                });
+    }
+}

@@ -1,0 +1,28 @@
+package dev.weft.values.bytecode;
+
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Has code that was cut out of a class file woven like the class itself. The JVM shows no agent a hidden class. */
+public final class Weaving {
+    /** A class loader that weaves what it defines. */
+    public interface Loader {
+        byte[] weave(byte[] classFile);
+    }
+
+    private static volatile @Nullable BiFunction<ClassLoader, byte[], byte[]> agent;
+
+    private Weaving() {}
+
+    /** The function weaves for every other loader. */
+    public static void byAgent(BiFunction<ClassLoader, byte[], byte[]> weaver) {
+        agent = weaver;
+    }
+
+    public static byte[] weave(byte[] classFile, ClassLoader loader) {
+        var weaver = agent;
+        return loader instanceof Loader own
+                ? own.weave(classFile)
+                : weaver == null ? classFile : weaver.apply(loader, classFile);
+    }
+}

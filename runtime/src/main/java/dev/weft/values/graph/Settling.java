@@ -1,0 +1,214 @@
+package dev.weft.values.graph;
+
+import dev.weft.RefusedError;
+import dev.weft.values.bytecode.HashUse;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.keys.DistinctKeys;
+import dev.weft.values.keys.KeyErrors;
+import dev.weft.values.object.SavedData;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does all that needs the application's code, for a graph or a closed part of one whose objects are all filled. First hash
+ * collections get their keys, then {@link Rebuilding} runs initialisers and hooks, then keys and orders are checked, and last
+ * objects are resolved. Used once.
+ */
+final class Settling {
+    private static final int ROUNDS = 8;
+
+    /** What it needs of the reader. */
+    interface Graph extends ReadContext {
+        Reading reading();
+
+        /** Whether something in it is held twice, or has the body. Otherwise each node needs only those before it. */
+        boolean isEntangled();
+
+        /** The objects from that number on that can change, and belong to this graph alone. */
+        List<Object> changeable(int first);
+
+        /** As {@link #changeable} for the node's own numbers, but for those that it has given before. */
+        List<Object> takeUnresolved(WalkNode node);
+
+        RefusedError refusal(ValueException reason, WalkNode node);
+    }
+
+    private final Graph graph;
+
+    /** In post-order. */
+    private final List<WalkNode> nodes;
+
+    private final int firstNumber;
+
+    Settling(Graph graph, List<WalkNode> nodes, int firstNumber) {
+        this.graph = graph;
+        this.nodes = nodes;
+        this.firstNumber = firstNumber;
+    }
+
+    void run() {
+        Rebuilding rebuilding = Rebuilding.maybeOf(graph, nodes);
+        boolean entangled = graph.isEntangled() && nodes.size() > 1;
+        if (rebuilding == null) {
+            keepAll(addKeys(nodes, nodes, entangled));
+        } else {
+            Set<WalkNode> again = rebuild(rebuilding, entangled);
+            keepAll(addKeys(again, nodes, rebuilding.hasParts() || entangled));
+        }
+        nodes.forEach(Settling::reorder);
+        resolve();
+    }
+
+    /** Returns the collections that must be settled once more. */
+    private Set<WalkNode> rebuild(Rebuilding rebuilding, boolean entangled) {
+        Set<WalkNode> again = withKeysAmong(rebuilding.values());
+        again.forEach(node -> node.codec().keepAll(node, false));
+        List<WalkNode> ready =
+                nodes.stream().filter(node -> !again.contains(node)).toList();
+        for (WalkNode node : addKeys(ready, ready, entangled).keySet()) {
+            node.codec().keepAll(node, true);
+            again.add(node);
+        }
+        SavedData saved = rebuilding.seesState() ? new SavedData(graph.changeable(firstNumber)) : null;
+        boolean moved = !again.isEmpty();
+        for (WalkNode node : nodes) {
+            if (again.contains(node)
+                    && !addKeys(List.of(node), List.of(node), false).isEmpty()) {
+                node.codec().keepAll(node, true);
+            }
+            moved |= saved != null && reorder(node);
+            rebuilding.complete(node);
+        }
+        rebuilding.validate();
+        if (saved != null && saved.restore(rebuilding::isAdded) && !moved) {
+            rebuilding.changedState();
+        }
+        return again;
+    }
+
+    /** A key that is hashed before its transient fields are set might keep a wrong hash for good. */
+    private Set<WalkNode> withKeysAmong(List<Object> incomplete) {
+        Set<@Nullable Object> keys = Collections.newSetFromMap(new IdentityHashMap<>());
+        incomplete.stream()
+                .filter(value -> !HashUse.of(value.getClass()).byIdentity())
+                .forEach(keys::add);
+        Set<WalkNode> found = new LinkedHashSet<>();
+        for (WalkNode node : keys.isEmpty() ? List.<WalkNode>of() : nodes) {
+            if (node.codec().is(TypeCodec.SETTLES)
+                    && node.codec().keys(node).stream().anyMatch(keys::contains)) {
+                found.add(node);
+            }
+        }
+        return found;
+    }
+
+    /**
+     * Settles those that are due, and returns those among all that are not right. One round does for a tree. In a cycle a key
+     * may hash a collection that comes later: then those that went wrong are settled again.
+     */
+    private static Map<WalkNode, ValueException> addKeys(
+            Collection<WalkNode> first, List<WalkNode> all, boolean thorough) {
+        Collection<WalkNode> due = first;
+        for (int round = 1; ; round++) {
+            Map<WalkNode, ValueException> wrong = new LinkedHashMap<>();
+            for (WalkNode node : due) {
+                try {
+                    if (node.codec().is(TypeCodec.SETTLES)) {
+                        node.codec().settle(node);
+                    }
+                } catch (RuntimeException e) {
+                    wrong.put(node, KeyErrors.thrownWhileSettling(e));
+                }
+            }
+            for (WalkNode node : all) {
+                try {
+                    if (node.codec().is(TypeCodec.SETTLES)
+                            && !wrong.containsKey(node)
+                            && !node.codec().isIntact(node, thorough)) {
+                        wrong.put(node, KeyErrors.keysCollapsed());
+                    }
+                } catch (RuntimeException e) {
+                    wrong.put(node, KeyErrors.thrownWhileSettling(e));
+                }
+            }
+            if (wrong.isEmpty() || !thorough || round == ROUNDS) {
+                return wrong;
+            }
+            due = wrong.keySet();
+        }
+    }
+
+    /** A call can still be refused, but a state has been acknowledged. */
+    private void keepAll(Map<WalkNode, ValueException> wrong) {
+        wrong.forEach((node, reason) -> {
+            if (graph.reading() == Reading.CALL) {
+                throw graph.refusal(reason, node);
+            }
+            node.codec().keepAll(node, true);
+            DistinctKeys.excuse(node.codec().keys(node));
+        });
+    }
+
+    private static boolean reorder(WalkNode node) {
+        return node.codec().is(TypeCodec.ORDERED) && node.codec().reorder(node);
+    }
+
+    /** As in Java's serialisation, a part that refers back to a replaced object keeps the unresolved one. */
+    private void resolve() {
+        TreeMap<Integer, WalkNode> stale = null;
+        for (WalkNode node : nodes) {
+            if (!node.resolves) {
+                continue;
+            }
+            if (stale != null) {
+                refill(stale.subMap(node.number, node.end).values());
+            }
+            Object resolved = resolved(node);
+            if (resolved != node.value()) {
+                IdentityHashes.give(resolved, System.identityHashCode(node.value()));
+                graph.replace(node, resolved);
+                stale = stale == null ? new TreeMap<>() : stale;
+                for (WalkNode holder : node.replaceInHolders(resolved)) {
+                    stale.put(holder.number, holder);
+                }
+            }
+        }
+        if (stale != null) {
+            refill(stale.values());
+        }
+    }
+
+    private Object resolved(WalkNode node) {
+        SavedData saved = new SavedData(graph.takeUnresolved(node));
+        try {
+            return node.codec().resolve(node.value());
+        } catch (ValueException e) {
+            if (!graph.reading().survives(e, node.codec().survivesResolve(e))) {
+                throw graph.refusal(e, node);
+            }
+            return node.value();
+        } finally {
+            saved.restore((value, field) ->
+                    value == node.value() && node.codec().addedFields().contains(field));
+        }
+    }
+
+    private void refill(Collection<WalkNode> stale) {
+        List<WalkNode> holders = List.copyOf(stale).reversed();
+        stale.clear();
+        holders.forEach(holder -> holder.codec().fill(holder.rewound(), graph));
+        keepAll(addKeys(holders, holders, false));
+        holders.forEach(Settling::reorder);
+    }
+}

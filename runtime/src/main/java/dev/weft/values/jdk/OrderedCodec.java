@@ -1,0 +1,145 @@
+package dev.weft.values.jdk;
+
+import dev.weft.Shared;
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.reflect.FieldSlot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted collection or a heap. It is filled in its saved order with no comparison, so ties stay as they were and nothing
+ * can throw. Only if the finished graph shows that order to be wrong, as after an edit of the comparator, is it sorted anew.
+ */
+@SuppressWarnings("unchecked")
+public class OrderedCodec extends CollectionCodec {
+    private static final Comparator<Object> APPEND = (_, _) -> 1;
+    private static final Comparator<Object> NATURAL = (a, b) -> ((Comparable<Object>) a).compareTo(b);
+
+    /** Among the results of {@link #comparisons}. */
+    private static final int THREW = 2;
+
+    private final FieldSlot comparator;
+    private final UnaryOperator<Object> owner;
+
+    /** {@code owner} leads from a collection to the object that has the field {@code comparator}. */
+    OrderedCodec(
+            Class<?> type,
+            Supplier<Object> empty,
+            FieldSlot comparator,
+            UnaryOperator<Object> owner,
+            boolean takesComparator) {
+        super(type.getName(), REFILLABLE | ORDERED, empty, takesComparator ? comparator : null);
+        this.comparator = comparator;
+        this.owner = owner;
+    }
+
+    @Override
+    Object ownerOfFirst(Object value) {
+        return owner.apply(value);
+    }
+
+    @Override
+    public void fill(GraphNode node, ReadContext reader) {
+        append(node.value(), node.parts());
+    }
+
+    private void append(Object collection, @Nullable Object[] parts) {
+        comparator.set(ownerOfFirst(collection), APPEND);
+        addAll(collection, parts);
+        comparator.set(ownerOfFirst(collection), offset() == 0 ? null : parts[0]);
+    }
+
+    @Override
+    public boolean reorder(GraphNode node) {
+        @Nullable Object[] parts = node.parts();
+        try {
+            parts = isOutOfOrder(node.value(), parts) ? sorted(node.value(), parts) : parts;
+        } catch (RuntimeException _) {
+            // Keys that cannot be compared stay where they were, as they do in one process.
+        }
+        if (parts == node.parts() && !node.isReordered()) {
+            return false;
+        }
+        append(node.value(), parts);
+        node.setReordered(parts != node.parts());
+        return true;
+    }
+
+    /** A comparator that never answers 0 gives ties the same sign both ways round, so each pair is asked twice. */
+    private boolean isOutOfOrder(Object collection, @Nullable Object[] parts) {
+        List<@Nullable Object> keys = keys(collection, parts);
+        Comparator<@Nullable Object> order = order(parts);
+        if (hasShared(keys)) {
+            return false;
+        }
+        for (int i = 1; i < keys.size(); i++) {
+            Object before = keys.get(before(collection, i));
+            if (order.compare(before, keys.get(i)) > 0 && order.compare(keys.get(i), before) < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** To compare a shared object is to load it, and with it all that its own collections compare. */
+    private static boolean hasShared(List<@Nullable Object> keys) {
+        return keys.stream()
+                .filter(Objects::nonNull)
+                .map(Object::getClass)
+                .distinct()
+                .anyMatch(type -> type.isAnnotationPresent(Shared.class));
+    }
+
+    /** The place of the key that must not come after this one. */
+    private static int before(Object collection, int place) {
+        return collection instanceof Queue ? (place - 1) / 2 : place - 1;
+    }
+
+    private Comparator<@Nullable Object> order(@Nullable Object[] parts) {
+        return (Comparator<@Nullable Object>) (offset() == 0 || parts[0] == null ? NATURAL : parts[0]);
+    }
+
+    private @Nullable Object[] sorted(Object collection, @Nullable Object[] parts) {
+        List<@Nullable Object> all = Arrays.asList(parts);
+        List<@Nullable Object> sorted = new ArrayList<>(all.subList(0, offset()));
+        if (collection instanceof Queue) {
+            Collection<@Nullable Object> heap = new PriorityQueue<>(order(parts));
+            heap.addAll(keys(collection, parts));
+            sorted.addAll(heap);
+        } else {
+            int stride = collection instanceof Map ? 2 : 1;
+            IntStream.iterate(offset(), at -> at < parts.length, at -> at + stride)
+                    .mapToObj(at -> all.subList(at, at + stride))
+                    .sorted(Comparator.comparing(List::getFirst, order(parts)))
+                    .forEach(sorted::addAll);
+        }
+        return sorted.toArray();
+    }
+
+    /** How each key compares with the one before it, if such a collection had these parts. */
+    public List<Integer> comparisons(Object collection, @Nullable Object[] parts) {
+        List<@Nullable Object> keys = keys(collection, parts);
+        List<Integer> signs = new ArrayList<>();
+        int count = hasShared(keys) ? 0 : keys.size();
+        for (int i = 1; i < count; i++) {
+            try {
+                signs.add(Integer.signum(order(parts).compare(keys.get(before(collection, i)), keys.get(i))));
+            } catch (RuntimeException _) {
+                signs.add(THREW);
+            }
+        }
+        return signs;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.values.object;
+
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.Step;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one field the value of an expression, which takes the object. */
+final class Initialiser implements Step {
+    private final Kind kind;
+    private final FieldSlot slot;
+    private final MethodHandle expression;
+    private final boolean seesState;
+    private final Set<String> reads;
+    private final Supplier<List<Initialiser>> inputs;
+
+    /** {@code inputs} are those of the object's saved fields that the expression reads, as far as they can run again. */
+    Initialiser(
+            Kind kind,
+            FieldSlot slot,
+            MethodHandle expression,
+            boolean seesState,
+            Set<String> reads,
+            Supplier<List<Initialiser>> inputs) {
+        this.kind = kind;
+        this.slot = slot;
+        this.expression = expression;
+        this.seesState = seesState;
+        this.reads = reads;
+        this.inputs = inputs;
+    }
+
+    @Override
+    public Kind kind() {
+        return kind;
+    }
+
+    @Override
+    public String field() {
+        return slot.field().getName();
+    }
+
+    @Override
+    public boolean seesState() {
+        return seesState;
+    }
+
+    @Override
+    public Set<String> reads() {
+        return reads;
+    }
+
+    @Override
+    public void run(GraphNode node) {
+        try {
+            slot.set(node.value(), expression.invoke(node.self()));
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new ValueException("the initialiser of " + Fields.name(slot.field()) + " threw " + e, e);
+        }
+    }
+
+    /**
+     * In one process the expression met only the first values of the fields that it reads, so it is given those. If it throws
+     * on them too, the field stays null or zero.
+     */
+    @Override
+    public boolean recover(GraphNode node, ValueException failure) {
+        if (kind == Kind.ADDED_FIELD || !seesState || SerialHooks.isFromOutside(failure)) {
+            return false;
+        }
+        List<Initialiser> first = inputs.get();
+        List<@Nullable Object> saved = first.stream()
+                .<@Nullable Object>map(input -> input.slot.get(node.value()))
+                .toList();
+        try {
+            first.forEach(input -> input.run(node));
+            run(node);
+        } catch (ValueException _) {
+            // The first failure is the one that is logged.
+        } finally {
+            for (int i = 0; i < first.size(); i++) {
+                first.get(i).slot.set(node.value(), saved.get(i));
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.weft.tests.differential.programs;
+
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.differential.Differs;
+import dev.weft.tests.differential.Run;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The application's code that a load runs, where it meets shared objects: initialisers, comparators and keys. */
+public final class Loads {
+    private Loads() {}
+
+    @Shared
+    static class Config {
+        int rate = 3;
+        String currency = "EUR";
+
+        int rank(String stop) {
+            return -stop.charAt(0);
+        }
+    }
+
+    private static Config config() {
+        return Weft.get(Config.class, "loads");
+    }
+
+    @Shared
+    static class Pricer {
+        private int km = 20;
+        private final Line line = new Line();
+        private final transient int rate = km * config().rate;
+        private final transient String currency = config().currency;
+        private final transient boolean same = config() == config();
+        private final transient IdentityHashMap<Config, Integer> byIdentity = new IdentityHashMap<>();
+
+        final class Line {
+            final transient int price = km * config().rate;
+        }
+
+        synchronized String price() {
+            byIdentity.put(config(), 1);
+            return rate + " " + currency + " " + line.price + " " + same + " " + byIdentity.get(config());
+        }
+    }
+
+    static final class Quote {
+        final transient int rate = config().rate;
+    }
+
+    /** field/18, leads/12 */
+    public static Object anInitialiserReadsAnotherObjectsField(Run run) throws Exception {
+        return run.get(Pricer.class).price() + " " + run.box(1).call(Quote::new).rate;
+    }
+
+    @Shared
+    static class Tour {
+        private final transient Map<String, Integer> distances = new HashMap<>();
+        private final Set<String> stops = new TreeSet<>(Comparator.comparing(stop -> distances.get(stop)));
+
+        synchronized String plan() {
+            distances.putAll(Map.of("a", 9, "b", 5));
+            stops.addAll(distances.keySet());
+            return stops.toString();
+        }
+    }
+
+    /** field/03 */
+    @Differs({"RefusedError", "Tour.stops", "transient"})
+    public static Object aComparatorReadsItsObjectsCache(Run run) {
+        return run.get(Tour.class).plan();
+    }
+
+    /** Its orders use it, its monitor and another object, but nothing that a load would lack. */
+    @Shared
+    static class Rota {
+        private final transient Map<String, Integer> known = new HashMap<>();
+        private final transient Comparator<String> collator = String.CASE_INSENSITIVE_ORDER;
+        private final Queue<String> byRank = new PriorityQueue<>(Comparator.comparing(this::rank));
+        private final Set<String> byName = new TreeSet<>((a, b) -> collator.compare(a, b));
+
+        private synchronized int rank(String stop) {
+            return known.computeIfAbsent(stop, config()::rank);
+        }
+
+        synchronized String add(List<String> stops) {
+            byRank.addAll(stops);
+            byName.addAll(stops);
+            return byRank.poll() + byName;
+        }
+    }
+
+    public static Object aComparatorMayUseWhatAnInitialiserGivesBack(Run run) {
+        return run.get(Rota.class).add(List.of("a" + run.round(), "C" + run.round(), "b" + run.round()));
+    }
+
+    @Shared
+    static class Truck {
+        private String plate = "";
+
+        synchronized void register(String newPlate) {
+            plate = newPlate;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Truck truck && truck.plate.equals(plate);
+        }
+
+        @Override
+        public int hashCode() {
+            return plate.hashCode();
+        }
+    }
+
+    @Shared
+    static class Depot {
+        private final Set<Truck> trucks = new HashSet<>();
+
+        synchronized int park(Truck truck) {
+            trucks.add(truck);
+            return trucks.size();
+        }
+    }
+
+    /** field/02 */
+    public static Object sharedKeysBecomeEqual(Run run) {
+        Truck truck = run.fresh(Truck.class, 1);
+        truck.register("new");
+        int parked = run.get(Depot.class).park(truck);
+        truck.register("scrapped");
+        return parked;
+    }
+}

@@ -7,6 +7,7 @@ import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.QueueLocks;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.BlockingQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,7 @@ public class CollectionCodec extends TypeCodec {
 
     private @Nullable Object[] partsOf(Object value) {
         if (first == null && value instanceof Collection<?> elements) {
-            return elements.toArray();
+            return elementsOf(elements);
         }
         if (first == null && value instanceof HashMap<?, ?> map) {
             return keysAndValues(map);
@@ -87,9 +89,13 @@ public class CollectionCodec extends TypeCodec {
                 parts.add(mapped);
             });
         } else {
-            parts.addAll((Collection<?>) value);
+            Collections.addAll(parts, elementsOf((Collection<?>) value));
         }
         return parts.toArray();
+    }
+
+    private static @Nullable Object[] elementsOf(Collection<?> elements) {
+        return elements instanceof BlockingQueue ? QueueLocks.elements(elements) : elements.toArray();
     }
 
     private static @Nullable Object[] keysAndValues(Map<?, ?> map) {

@@ -156,13 +156,8 @@ final class JdkCollections {
             public @Nullable Object[] write(Object queue, WriteContext writer) {
                 int capacity = Array.getLength(items.require(queue));
                 writer.countQueuePlaces(capacity);
-                ReentrantLock held = barge(queue);
-                try {
-                    writer.out().varint(capacity).bool(held.isFair());
-                    return super.write(queue, writer);
-                } finally {
-                    held.unlock();
-                }
+                writer.out().varint(capacity).bool(((ReentrantLock) lock.require(queue)).isFair());
+                return super.write(queue, writer);
             }
 
             @Override

@@ -8,6 +8,7 @@ import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.graph.Reuse;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.QueueLocks;
 import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ final class FieldRestorer {
                 continue;
             }
             TypeCodec of = codecs.of(now.getClass());
-            if (!refill || of.is(TypeCodec.REFILLABLE)) {
+            if (!refill || (of.is(TypeCodec.REFILLABLE) && !QueueLocks.isHeld(now))) {
                 pair(then, now, refill);
                 for (FieldSlot slot : of instanceof ObjectCodec object ? object.references() : new FieldSlot[0]) {
                     if (Modifier.isFinal(slot.field().getModifiers())) {

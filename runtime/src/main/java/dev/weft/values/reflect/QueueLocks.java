@@ -1,0 +1,138 @@
+package dev.weft.values.reflect;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks inside the JDK's blocking queues. Many of a queue's methods call the application back while they hold one, and
+ * a snapshot may stop the thread there. So a saver never waits for such a lock.
+ */
+public final class QueueLocks {
+    private static final FieldSlot SYNC = FieldSlot.of(ReentrantLock.class, "sync");
+    private static final FieldSlot OWNER = FieldSlot.of(AbstractOwnableSynchronizer.class, "exclusiveOwnerThread");
+
+    private static final ClassValue<List<FieldSlot>> LOCKS = new ClassValue<>() {
+        @Override
+        protected List<FieldSlot> computeValue(Class<?> type) {
+            return Fields.of(type).stream()
+                    .filter(field -> field.getType() == ReentrantLock.class && Classes.isJdk(field.getDeclaringClass()))
+                    .map(FieldSlot::new)
+                    .toList();
+        }
+    };
+
+    private QueueLocks() {}
+
+    private static List<ReentrantLock> of(Object queue) {
+        return LOCKS.get(queue.getClass()).stream()
+                .map(slot -> (ReentrantLock) slot.require(queue))
+                .toList();
+    }
+
+    private static @Nullable Thread ownerOf(ReentrantLock lock) {
+        return lock.isLocked() ? (Thread) OWNER.get(SYNC.require(lock)) : null;
+    }
+
+    public static boolean isHeldBy(Object queue, Thread thread) {
+        return of(queue).stream().anyMatch(lock -> ownerOf(lock) == thread);
+    }
+
+    /** Whether the value is a queue that some thread has locked. */
+    public static boolean isHeld(Object value) {
+        return value instanceof BlockingQueue && of(value).stream().anyMatch(ReentrantLock::isLocked);
+    }
+
+    /** The queue's elements. It waits for a lock only while the queue's own code runs under it. */
+    public static @Nullable Object[] elements(Collection<?> queue) {
+        List<ReentrantLock> taken = new ArrayList<>(2);
+        boolean hasAll = true;
+        try {
+            for (ReentrantLock lock : of(queue)) {
+                if (barge(lock)) {
+                    taken.add(lock);
+                } else {
+                    hasAll = false;
+                }
+            }
+            return hasAll
+                    ? queue.toArray()
+                    : withoutLocks(queue).stream().filter(Objects::nonNull).toArray();
+        } finally {
+            taken.forEach(ReentrantLock::unlock);
+        }
+    }
+
+    /** False if the owner is in a callback, or parked. A fair lock would otherwise go first to a stopped waiter. */
+    private static boolean barge(ReentrantLock lock) {
+        while (!lock.tryLock()) {
+            Thread owner = ownerOf(lock);
+            if (owner != null && hasLeftTheQueuesCode(owner.getStackTrace()) && ownerOf(lock) == owner) {
+                return false;
+            }
+            Thread.yield();
+        }
+        return true;
+    }
+
+    private static boolean hasLeftTheQueuesCode(StackTraceElement[] stack) {
+        for (StackTraceElement method : stack) {
+            if (method.getClassName().matches("java\\.util\\.concurrent\\.\\w*(Queue|Deque)(\\$.*)?")) {
+                return false;
+            }
+            if (method.getMethodName().equals("park") || !"java.base".equals(method.getModuleName())) {
+                return true;
+            }
+        }
+        return true;
+    }
+
+    private static List<@Nullable Object> withoutLocks(Collection<?> queue) {
+        return switch (queue) {
+            case LinkedBlockingQueue<?> _ -> chain(read(queue, LinkedBlockingQueue.class, "head"));
+            case LinkedBlockingDeque<?> _ -> chain(read(queue, LinkedBlockingDeque.class, "first"));
+            case PriorityBlockingQueue<?> _ -> slots(read(queue, PriorityBlockingQueue.class, "queue"), 0);
+            case DelayQueue<?> _ ->
+                new ArrayList<>(
+                        (Collection<?>) FieldSlot.of(DelayQueue.class, "q").require(queue));
+            default ->
+                slots(read(queue, ArrayBlockingQueue.class, "items"), (int)
+                        FieldSlot.of(ArrayBlockingQueue.class, "takeIndex").bits(queue));
+        };
+    }
+
+    private static @Nullable Object read(Object owner, Class<?> type, String field) {
+        return FieldSlot.of(type, field).get(owner);
+    }
+
+    /** A node that has been taken points to itself. */
+    private static List<@Nullable Object> chain(@Nullable Object first) {
+        List<@Nullable Object> items = new ArrayList<>();
+        if (first != null) {
+            FieldSlot item = FieldSlot.of(first.getClass(), "item");
+            FieldSlot next = FieldSlot.of(first.getClass(), "next");
+            for (Object node = first, last = null; node != null && node != last; last = node, node = next.get(node)) {
+                items.add(item.get(node));
+            }
+        }
+        return items;
+    }
+
+    private static List<@Nullable Object> slots(@Nullable Object array, int first) {
+        List<@Nullable Object> items = new ArrayList<>(Arrays.asList((Object[]) Objects.requireNonNull(array)));
+        Collections.rotate(items, -first);
+        return items;
+    }
+}

@@ -123,7 +123,7 @@
           </annotationProcessorPaths>
         </configuration>
       </plugin>
-      <!-- An application's own logging. It stays off the tests' class path, which has the runtime's. -->
+      <!-- An application's own logging and coverage. They stay off the tests' class path, which has the runtime's. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
@@ -149,6 +149,18 @@
               </artifactItems>
               <stripVersion>true</stripVersion>
               <outputDirectory>${project.build.directory}/logback</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>jacoco</id>
+            <phase>process-test-resources</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifact>org.jacoco:org.jacoco.agent:0.8.14:jar:runtime</artifact>
+              <stripVersion>true</stripVersion>
+              <outputDirectory>${project.build.directory}/jacoco</outputDirectory>
             </configuration>
           </execution>
         </executions>

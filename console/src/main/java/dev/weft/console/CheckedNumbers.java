@@ -4,8 +4,6 @@ import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.util.JsonParserDelegate;
-import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.KeyDeserializer;
 
 /** Refuses a number outside its type's range. Jackson would wrap a byte, and make infinity or zero of a fraction. */
 final class CheckedNumbers extends JsonParserDelegate {
@@ -24,12 +22,12 @@ final class CheckedNumbers extends JsonParserDelegate {
 
     @Override
     public float getFloatValue() {
-        return (float) checked(getDecimalValue().floatValue(), "float");
+        return (float) checked(Float.parseFloat(getString()), "float");
     }
 
     @Override
     public double getDoubleValue() {
-        return checked(getDecimalValue().doubleValue(), "double");
+        return checked(Double.parseDouble(getString()), "double");
     }
 
     private double checked(double nearest, String type) {
@@ -42,20 +40,5 @@ final class CheckedNumbers extends JsonParserDelegate {
 
     private StreamReadException outOfRange(String type) {
         return new StreamReadException(this, getString() + " is outside the range of a " + type);
-    }
-
-    /** Reads a map's key, which JSON holds as text, by the same rules. */
-    static final class Key extends KeyDeserializer {
-        private final Class<? extends Number> type;
-
-        Key(Class<? extends Number> type) {
-            this.type = type;
-        }
-
-        @Override
-        public Object deserializeKey(String key, DeserializationContext context) {
-            Object value = AppJson.read(AppJson.MAPPER.readTree(key), type);
-            return value != null ? value : context.handleWeirdKey(type, key, "a key cannot be null");
-        }
     }
 }

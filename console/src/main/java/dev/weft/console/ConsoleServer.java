@@ -1,8 +1,5 @@
 package dev.weft.console;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.config.HttpTokens;
@@ -19,7 +16,7 @@ import dev.weft.survey.SlowCalls;
 import dev.weft.survey.StitchedStack;
 import dev.weft.survey.Surveyor;
 import dev.weft.survey.ThreadList;
-import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -29,7 +26,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class ConsoleServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConsoleServer.class);
     private static final int MAX_WAIT_SECONDS = 60;
-    private static final int BACKLOG = 1_024;
 
     /**
      * How to serve.
@@ -56,71 +51,62 @@ public final class ConsoleServer implements AutoCloseable {
     /** A certificate chain and its PKCS #8 key, in PEM. */
     public record TlsFiles(Path certificate, Path key) {}
 
-    private final HttpServer server;
-    private final String host;
+    private final HttpListener server;
+    private final Address listen;
+    private final boolean secure;
     private final Surveyor surveyor;
     private final @Nullable Gateway gateway;
 
     /** Serves at once, whether or not the cluster runs. The message of a failure is fit to print. */
     public ConsoleServer(Options options) throws IOException {
-        server = bind(options);
-        host = options.listen.host();
+        listen = options.listen;
+        InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
+        if (address.isUnresolved()) {
+            throw new IOException("the host " + listen.host() + " is unknown; give an address of this machine");
+        }
+        secure = options.identity != null || !address.getAddress().isLoopbackAddress();
+        SslContext tls = secure ? tls(options) : null;
         surveyor = new Surveyor(options.config);
         gateway = options.member == null ? null : new Gateway(options.member);
         Router router = new Router(options.tokens);
         routeOpen(router);
         routeInspection(router);
         routeCalls(router);
-        server.createContext("/", router);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
+        try {
+            server = new HttpListener(address, tls, HttpLimits.USUAL, router);
+        } catch (IOException e) {
+            surveyor.close();
+            throw new IOException(
+                    "cannot listen on " + listen + " (" + e.getMessage()
+                            + "); give a free port of this machine with --listen",
+                    e);
+        }
     }
 
     public Address address() {
-        return new Address(host, server.getAddress().getPort());
+        return new Address(listen.host(), server.port());
     }
 
     public String url() {
-        return (server instanceof HttpsServer ? "https://" : "http://") + address() + "/";
+        return (secure ? "https://" : "http://") + address() + "/";
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        server.close();
         if (gateway != null) {
             gateway.close();
         }
         surveyor.close();
     }
 
-    private static HttpServer bind(Options options) throws IOException {
-        InetSocketAddress address = new InetSocketAddress(options.listen.host(), options.listen.port());
-        if (address.isUnresolved()) {
-            throw new IOException("the host " + options.listen.host() + " is unknown; give an address of this machine");
-        }
-        boolean plain = options.identity == null && address.getAddress().isLoopbackAddress();
-        HttpServer server = plain ? HttpServer.create() : secureServer(options);
-        try {
-            server.bind(address, BACKLOG);
-        } catch (IOException e) {
-            throw new IOException(
-                    "cannot listen on " + options.listen + " (" + e.getMessage() + "); give a free port of"
-                            + " this machine with --listen",
-                    e);
-        }
-        return server;
-    }
-
-    private static HttpServer secureServer(Options options) throws IOException {
+    private static SslContext tls(Options options) throws IOException {
         TlsFiles files = options.identity;
         Credentials own = options.config.credentials();
         SslContextBuilder tls = files == null
                 ? SslContextBuilder.forServer(own.privateKey(), own.certificate())
                 : SslContextBuilder.forServer(files.certificate.toFile(), files.key.toFile());
-        JdkSslContext context = (JdkSslContext) tls.sslProvider(SslProvider.JDK).build();
-        HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
-        return server;
+        return tls.sslProvider(SslProvider.JDK).build();
     }
 
     private void routeOpen(Router router) throws IOException {

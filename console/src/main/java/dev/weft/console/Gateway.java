@@ -15,13 +15,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Runs calls for HTTP clients, each at most once.
@@ -41,7 +39,7 @@ final class Gateway implements AutoCloseable {
 
     private final MemberOptions options;
     private final Class<? extends Claim> claims;
-    private final Semaphore room = new Semaphore(MAX_RUNNING);
+    private final Room room = new Room(MAX_RUNNING, HttpLimits.USUAL.bytes());
     private @Nullable Member member;
 
     /** A claimed key. The outcome is null until it is settled. */
@@ -67,35 +65,15 @@ final class Gateway implements AutoCloseable {
     Response start(String key, byte[] body, Map<String, String> context, Duration wait) throws InterruptedException {
         Claim claim = claim(key);
         Invocation call = Invocation.parse(body, options.app().loader());
-        // A retry gets the first call's state, even if that call has deleted the object.
-        if (call.lacksItsObject() && !Weft.exists(claims, key)) {
-            throw new HttpError(404, "there is no " + call.objectName() + "; check the key");
+        boolean lacksObject = call.lacksItsObject();
+        Room.Place place = lacksObject ? null : room.take(body.length);
+        // A retry gets the first call's state, even if that call has deleted the object, or the console is full.
+        Entry entry = place == null ? find(key, claim) : startClaiming(key, claim, call, context, place);
+        if (entry == null) {
+            throw lacksObject
+                    ? new HttpError(404, "there is no " + call.objectName() + "; check the key")
+                    : new HttpError(429, "this console runs as many calls as it has room for; try again later");
         }
-        if (!room.tryAcquire()) {
-            throw new HttpError(
-                    429, "this console runs " + MAX_RUNNING + " calls, which is its limit; try again later");
-        }
-        CompletableFuture<Entry> claimed = new CompletableFuture<>();
-        ContextCarrier.Scope caller = member().attach(context);
-        try {
-            Weft.start(call.name() + " (" + key + ")", () -> {
-                try {
-                    run(claim, call, claimed);
-                } catch (RuntimeException | Error e) {
-                    claimed.completeExceptionally(e);
-                    throw e;
-                } finally {
-                    room.release();
-                }
-                return null;
-            });
-        } catch (RuntimeException | Error e) {
-            room.release();
-            throw e;
-        } finally {
-            caller.close();
-        }
-        Entry entry = awaitClaim(claimed);
         if (!entry.request().equals(call.digest())) {
             throw new HttpError(409, "that Idempotency-Key was used for another request; give each call its own");
         }
@@ -120,6 +98,32 @@ final class Gateway implements AutoCloseable {
     public synchronized void close() {
         if (member != null) {
             member.close();
+        }
+    }
+
+    private Entry startClaiming(String key, Claim claim, Invocation call, Map<String, String> context, Room.Place place)
+            throws InterruptedException {
+        CompletableFuture<Entry> claimed = new CompletableFuture<>();
+        try {
+            ContextCarrier.Scope caller = member().attach(context);
+            try {
+                Weft.start(call.name() + " (" + key + ")", () -> {
+                    place.use(() -> {
+                        try {
+                            run(claim, call, claimed);
+                        } catch (RuntimeException | Error e) {
+                            claimed.completeExceptionally(e);
+                            throw e;
+                        }
+                    });
+                    return null;
+                });
+            } finally {
+                caller.close();
+            }
+            return awaitClaim(claimed);
+        } finally {
+            place.giveUpIfUnused();
         }
     }
 
@@ -184,13 +188,17 @@ final class Gateway implements AutoCloseable {
 
     private static Response describe(String key, Entry entry) {
         String outcome = entry.outcome();
-        ObjectNode call = AppJson.MAPPER.createObjectNode().put("id", key).put("thread", entry.thread());
-        call.setAll(outcome == null ? Outcomes.state("running") : (ObjectNode) AppJson.MAPPER.readTree(outcome));
+        String call = Outcomes.ofCall(key, entry.thread(), outcome == null ? Outcomes.running() : outcome);
         return Response.text(outcome == null ? 202 : 200, "application/json", call + "\n");
     }
 
+    /** Makes no claim. */
+    private @Nullable Entry find(String key, Claim claim) {
+        return Weft.exists(claims, key) ? Entry.of(claim.read()) : null;
+    }
+
     private Entry existing(String key, Claim claim) {
-        Entry entry = Weft.exists(claims, key) ? Entry.of(claim.read()) : null;
+        Entry entry = find(key, claim);
         if (entry == null) {
             throw new HttpError(404, "there is no call " + key + ": it was never accepted, or ended over a day ago");
         }

@@ -5,18 +5,23 @@ import dev.weft.Weft;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.Type;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.type.TypeBindings;
+import tools.jackson.databind.type.TypeFactory;
 
 /**
  * A request for a call, checked and ready to run.
@@ -35,8 +40,21 @@ record Invocation(
     private static final String SHAPE =
             "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}, with or without \"mustExist\": true";
 
+    /** A body's tree can take 30 times its size, so only two of the largest are read at once. */
+    private static final Semaphore BYTES_BEING_READ = new Semaphore(5 * HttpLimits.MAX_BODY_BYTES / 2);
+
     /** Runs nothing on the cluster. */
-    static Invocation parse(byte[] body, ClassLoader application) {
+    static Invocation parse(byte[] body, ClassLoader application) throws InterruptedException {
+        // A body that fits goes ahead of a larger one that waits.
+        BYTES_BEING_READ.acquire(body.length);
+        try {
+            return read(body, application);
+        } finally {
+            BYTES_BEING_READ.release(body.length);
+        }
+    }
+
+    private static Invocation read(byte[] body, ClassLoader application) {
         JsonNode request;
         try {
             request = AppJson.MAPPER.readTree(body);
@@ -61,7 +79,7 @@ record Invocation(
                         || Objects.requireNonNull(method.getAnnotation(Exposed.class))
                                 .mustExist(),
                 method,
-                arguments(method, args),
+                arguments(type, method, body),
                 digest(request));
     }
 
@@ -125,7 +143,7 @@ record Invocation(
     private static Method exposed(@Nullable Class<?> type, String className, String name, int count) {
         List<Method> named = Stream.of(type == null ? new Method[0] : type.getMethods())
                 .filter(method -> method.getName().equals(name) && method.isAnnotationPresent(Exposed.class))
-                .filter(method -> !method.isBridge() && !Modifier.isStatic(method.getModifiers()))
+                .filter(method -> !Modifier.isStatic(method.getModifiers()))
                 .toList();
         if (named.isEmpty()) {
             throw new HttpError(
@@ -136,6 +154,10 @@ record Invocation(
         List<Method> fitting = named.stream()
                 .filter(method -> method.getParameterCount() == count)
                 .toList();
+        // A bridge repeats a method that is there too, unless it makes public one of a class that is not.
+        if (!fitting.stream().allMatch(Method::isBridge)) {
+            fitting = fitting.stream().filter(method -> !method.isBridge()).toList();
+        }
         if (fitting.size() != 1) {
             throw new HttpError(
                     400,
@@ -146,22 +168,53 @@ record Invocation(
         return fitting.getFirst();
     }
 
-    private static @Nullable Object[] arguments(Method method, JsonNode args) {
-        Type[] types = method.getGenericParameterTypes();
-        @Nullable Object[] arguments = new Object[types.length];
-        for (int i = 0; i < types.length; i++) {
-            try {
-                arguments[i] = AppJson.read(args.get(i), types[i]);
-            } catch (JacksonException e) {
-                String argument = "args[" + i + "]";
-                String place = e.getPath().isEmpty() ? "" : "at " + argument + AppJson.pathOf(e) + ": ";
-                throw new HttpError(
-                        400,
-                        argument + " is not a " + types[i].getTypeName() + ": " + place + e.getOriginalMessage(),
-                        e);
+    /** Reads them from the body's text, since its tree has already turned each number into one kind. */
+    private static @Nullable Object[] arguments(Class<?> type, Method method, byte[] body) {
+        List<JavaType> types = parameterTypes(type, method);
+        @Nullable Object[] arguments = new Object[types.size()];
+        try (JsonParser in = AppJson.MAPPER.createParser(body)) {
+            in.nextToken();
+            for (String field; (field = in.nextName()) != null; in.skipChildren()) {
+                in.nextToken();
+                for (int i = 0; field.equals("args") && in.nextToken() != JsonToken.END_ARRAY; i++) {
+                    arguments[i] = argument(in, types.get(i), "args[" + i + "]");
+                }
             }
         }
         return arguments;
+    }
+
+    private static @Nullable Object argument(JsonParser in, JavaType type, String name) {
+        try {
+            return AppJson.read(in, type);
+        } catch (JacksonException e) {
+            String place = e.getPath().isEmpty() ? "" : "at " + name + AppJson.pathOf(e) + ": ";
+            throw new HttpError(
+                    400, name + " is not a " + type.toCanonical() + ": " + place + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** With the type arguments that the shared class gives to the method's own class. */
+    private static List<JavaType> parameterTypes(Class<?> type, Method method) {
+        Method declared = method.isBridge() ? bridged(method) : method;
+        TypeFactory factory = AppJson.MAPPER.getTypeFactory();
+        TypeBindings bindings = factory.constructType(type)
+                .findSuperType(declared.getDeclaringClass())
+                .getBindings();
+        return Stream.of(declared.getGenericParameterTypes())
+                .map(parameter -> factory.resolveMemberType(parameter, bindings))
+                .toList();
+    }
+
+    /** A bridge has no generic types of its own. */
+    private static Method bridged(Method bridge) {
+        try {
+            Method above = Objects.requireNonNull(bridge.getDeclaringClass().getSuperclass())
+                    .getMethod(bridge.getName(), bridge.getParameterTypes());
+            return above.isBridge() ? bridged(above) : above;
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException(bridge + " leads to no method", e);
+        }
     }
 
     private static String digest(JsonNode request) {

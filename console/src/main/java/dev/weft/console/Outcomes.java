@@ -1,7 +1,6 @@
 package dev.weft.console;
 
 import dev.weft.ThreadFailedError;
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -14,17 +13,24 @@ final class Outcomes {
     private Outcomes() {}
 
     static String returned(@Nullable Object result) {
-        ObjectNode outcome = state("succeeded");
         try {
-            String json = AppJson.MAPPER.writeValueAsString(outcome.deepCopy().putPOJO("result", result));
-            if (json.getBytes(StandardCharsets.UTF_8).length <= Request.MAX_BODY_BYTES) {
-                return json;
-            }
-            outcome.put("resultError", "the result is over " + Request.MAX_BODY_BYTES + " bytes as JSON");
-        } catch (JacksonException e) {
-            outcome.put("resultError", "the result cannot be written as JSON: " + e.getOriginalMessage());
+            return AppJson.write(state("succeeded").putPOJO("result", result));
+        } catch (RuntimeException | StackOverflowError | LinkageError e) {
+            String why = e instanceof JacksonException unfit ? unfit.getOriginalMessage() : e.toString();
+            return AppJson.write(
+                    state("succeeded").put("resultError", "the result cannot be written as JSON: " + cut(why)));
         }
-        return outcome.toString();
+    }
+
+    static String running() {
+        return AppJson.write(state("running"));
+    }
+
+    /** The outcome is not parsed again, since Jackson writes more than it reads. */
+    static String ofCall(String id, String thread, String outcome) {
+        String names =
+                AppJson.write(AppJson.MAPPER.createObjectNode().put("id", id).put("thread", thread));
+        return names.substring(0, names.length() - 1) + "," + outcome.substring(1);
     }
 
     static String threw(Throwable thrown) {
@@ -40,15 +46,16 @@ final class Outcomes {
         return ended("failed", ThreadFailedError.class, why);
     }
 
-    static ObjectNode state(String state) {
+    private static ObjectNode state(String state) {
         return AppJson.MAPPER.createObjectNode().put("state", state);
     }
 
     private static String ended(String state, Class<?> type, @Nullable String message) {
+        return AppJson.write(state(state).put("exception", type.getName()).put("message", cut(message)));
+    }
+
+    private static String cut(@Nullable String message) {
         String text = Objects.requireNonNullElse(message, "");
-        return state(state)
-                .put("exception", type.getName())
-                .put("message", text.substring(0, Math.min(text.length(), MAX_MESSAGE_CHARS)))
-                .toString();
+        return text.substring(0, Math.min(text.length(), MAX_MESSAGE_CHARS));
     }
 }

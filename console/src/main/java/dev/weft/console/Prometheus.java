@@ -58,7 +58,7 @@ final class Prometheus {
         }
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(scrape.families));
-        return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+        return new Response(200, Map.of("Content-Type", PrometheusTextFormatWriter.CONTENT_TYPE), text.toByteArray());
     }
 
     private void addCluster(boolean ready, long controllers) {

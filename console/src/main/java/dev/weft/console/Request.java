@@ -1,7 +1,6 @@
 package dev.weft.console;
 
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -12,23 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a handler may know of a request. */
 final class Request {
-    static final int MAX_BODY_BYTES = 1 << 20;
-
-    private final HttpExchange exchange;
+    private final HttpHeaders headers;
     private final String id;
     private final byte[] body;
     private final Map<String, String> parameters = new HashMap<>();
 
     /** {@code id} is the path's variable part, if it has one. */
-    Request(HttpExchange exchange, String id, Set<String> allowedParameters) throws IOException {
-        this.exchange = exchange;
+    Request(HttpHeaders headers, @Nullable String query, byte[] body, String id, Set<String> allowedParameters) {
+        this.headers = headers;
         this.id = id;
-        // Until its body has been read, wanted or not, the server's limit on sending a request would cut a long wait.
-        body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-        if (body.length > MAX_BODY_BYTES) {
-            throw new HttpError(413, "a request's body takes at most " + MAX_BODY_BYTES + " bytes");
-        }
-        String query = exchange.getRequestURI().getRawQuery();
+        this.body = body;
         for (String pair : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
             String[] halves = pair.split("=", 2);
             if (!allowedParameters.contains(halves[0])) {
@@ -45,15 +37,15 @@ final class Request {
 
     @Nullable
     String header(String name) {
-        return exchange.getRequestHeaders().getFirst(name);
+        return headers.get(name);
     }
 
     /** Those of the headers that were sent. One that was sent several times is a list. */
     Map<String, String> headers(String... names) {
         Map<String, String> sent = new HashMap<>();
         for (String name : names) {
-            List<String> values = exchange.getRequestHeaders().get(name);
-            if (values != null) {
+            List<String> values = headers.getAll(name);
+            if (!values.isEmpty()) {
                 sent.put(name, String.join(",", values));
             }
         }

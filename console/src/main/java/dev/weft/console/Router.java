@@ -1,20 +1,21 @@
 package dev.weft.console;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.config.HttpTokens;
 import dev.weft.membership.client.AdminException;
 import dev.weft.survey.NoSuchThreadException;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Checks the token, finds the handler, and turns whatever goes wrong into a status and a message. */
-final class Router implements HttpHandler {
+final class Router implements HttpListener.Service {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final String BEARER = "Bearer ";
 
@@ -61,26 +62,14 @@ final class Router implements HttpHandler {
     }
 
     @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Response response = respond(exchange);
-            Headers headers = exchange.getResponseHeaders();
-            headers.set("Content-Type", response.type());
-            headers.set("Cache-Control", "no-store");
-            headers.set("X-Content-Type-Options", "nosniff");
-            headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'none'");
-            if (exchange.getRequestMethod().equals("HEAD")) {
-                exchange.sendResponseHeaders(response.status(), -1);
-            } else {
-                exchange.sendResponseHeaders(response.status(), response.body().length);
-                exchange.getResponseBody().write(response.body());
-            }
-        }
+    public boolean trusts(HttpRequest head) {
+        return accessOf(head) != Access.NONE;
     }
 
-    private Response respond(HttpExchange exchange) throws IOException {
+    @Override
+    public Response respond(HttpRequest head, byte[] body) {
         try {
-            return dispatch(exchange);
+            return dispatch(head, body);
         } catch (HttpError e) {
             return Response.error(e.status, e.getMessage());
         } catch (IllegalArgumentException e) {
@@ -89,25 +78,28 @@ final class Router implements HttpHandler {
             return Response.error(404, e.getMessage());
         } catch (AdminException | ThreadFailedError | RefusedError | InterruptedException e) {
             return Response.error(503, "the cluster cannot answer now, so try again: " + e.getMessage());
-        } catch (RuntimeException | Error e) {
+        } catch (IOException | RuntimeException | Error e) {
             LOG.error("A request failed", e);
             return Response.error(500, "the console failed; its log says why");
         }
     }
 
-    private Response dispatch(HttpExchange exchange) throws IOException, InterruptedException {
-        String method = exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
-        String path = exchange.getRequestURI().getPath();
+    private Response dispatch(HttpRequest head, byte[] body) throws IOException, InterruptedException {
+        String method =
+                head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
+        URI target = URI.create(head.uri());
+        String path = Objects.requireNonNullElse(target.getPath(), "");
         Supplier<Response> unguarded = open.get(path);
         if (unguarded != null && method.equals("GET")) {
             return unguarded.get();
         }
-        Access access = accessOf(exchange);
+        Access access = accessOf(head);
         if (access == Access.NONE) {
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-            throw new HttpError(
-                    401,
-                    "send the header \"Authorization: Bearer TOKEN\", with the cluster's http.token or dispatcher.token");
+            return Response.error(
+                            401,
+                            "send the header \"Authorization: Bearer TOKEN\", with the cluster's http.token or"
+                                    + " dispatcher.token")
+                    .with("WWW-Authenticate", "Bearer");
         }
         for (Route route : guarded) {
             Matcher match = route.path.matcher(path);
@@ -117,18 +109,22 @@ final class Router implements HttpHandler {
                             403, "the dispatchers' token only starts, follows and cancels calls; send http.token");
                 }
                 if (!route.method.equals(method)) {
-                    exchange.getResponseHeaders().set("Allow", route.method);
-                    throw new HttpError(405, "this path takes " + route.method);
+                    return Response.error(405, "this path takes " + route.method)
+                            .with("Allow", route.method);
                 }
-                return route.handler.handle(
-                        new Request(exchange, match.groupCount() == 0 ? "" : match.group(1), route.parameters));
+                return route.handler.handle(new Request(
+                        head.headers(),
+                        target.getRawQuery(),
+                        body,
+                        match.groupCount() == 0 ? "" : match.group(1),
+                        route.parameters));
             }
         }
         throw new HttpError(404, "there is no such path; docs/http-api.md lists them");
     }
 
-    private Access accessOf(HttpExchange exchange) {
-        String header = exchange.getRequestHeaders().getFirst("Authorization");
+    private Access accessOf(HttpRequest head) {
+        String header = head.headers().get("Authorization");
         if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             return Access.NONE;
         }

@@ -3,6 +3,7 @@ package dev.weft.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.DayOfWeek;
@@ -10,16 +11,31 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.Month;
+import java.time.MonthDay;
 import java.time.OffsetDateTime;
+import java.time.Period;
 import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.core.JacksonException;
@@ -92,13 +108,78 @@ class AppJsonTest {
         Month month();
 
         DayOfWeek day();
+
+        Speed speed();
+
+        Map<Speed, String> bySpeed();
+
+        EnumMap<Speed, String> enumMap();
+
+        Map<Integer, String> byInt();
+
+        Map<Boolean, String> byFlag();
+
+        Map<Double, String> byDouble();
+
+        Map<Duration, String> byDuration();
+
+        Map<Month, String> byMonth();
+
+        Map<Load, String> byLoad();
+
+        SortedMap<BigDecimal, String> byDecimal();
+
+        Map<String, Map<Integer, Load>> nested();
+
+        Date oldDate();
+
+        Calendar calendar();
+
+        BitSet bits();
+
+        Locale locale();
+
+        ZoneId zone();
+
+        Period period();
+
+        LocalTime time();
+
+        YearMonth yearMonth();
+
+        MonthDay monthDay();
+
+        Crate crate();
+
+        Object anything();
     }
 
     record Load(byte axles, String name) {}
 
+    record Leg(Leg road, Leg rail) {}
+
+    static class Crate {
+        private int tons = 7;
+
+        int tons() {
+            return tons;
+        }
+    }
+
+    /** Its labels are not its names, and two are alike. */
+    enum Speed {
+        HIGH,
+        URGENT {};
+
+        @Override
+        public String toString() {
+            return "Express";
+        }
+    }
+
     private static Object read(String type, String json) throws NoSuchMethodException {
         return AppJson.read(
-                AppJson.MAPPER.readTree(json), Types.class.getMethod(type).getGenericReturnType());
+                json, AppJson.MAPPER.constructType(Types.class.getMethod(type).getGenericReturnType()));
     }
 
     @ParameterizedTest
@@ -143,6 +224,32 @@ class AppJsonTest {
             instant     | 1700000000000
             instant     | "1700000000000"
             duration    | 5
+            load        | {"name":"a"}
+            load        | {"axles":null,"name":"a"}
+            load        | {"axles":1,"name":"a","more":1}
+            nested      | {"a":{"1":{"name":"a"}}}
+            speed       | "Express"
+            speed       | ""
+            speed       | 0
+            bySpeed     | {"Express":"a"}
+            month       | 3
+            month       | "3"
+            byMonth     | {"3":"a"}
+            oldDate     | 1700000000
+            oldDate     | "2027-02-30"
+            oldDate     | "2027-02-03T00:00:00.0001Z"
+            calendar    | 1700000000
+            bits        | {}
+            locale      | 5
+            zone        | 5
+            byInt       | {"1":"a","01":"b"}
+            byInt       | {"1":"a"," 1":"b"}
+            byInt       | {"1 2":"a"}
+            byInt       | {"1.5":"a"}
+            byDouble    | {"1.0":"a","1.00":"b"}
+            byDecimal   | {"1.0":"a","1.00":"b"}
+            byDuration  | {"PT1M":"a","PT60S":"b"}
+            byLoad      | {"a":"a"}
             """)
     void whatDoesNotFitIsRefused(String type, String json) {
         assertThatThrownBy(() -> read(type, json), "%s as %s", json, type).isInstanceOf(JacksonException.class);
@@ -173,8 +280,61 @@ class AppJsonTest {
             year     | "2031"
             month    | "MARCH"
             day      | "MONDAY"
+            aDouble  | -0.0
+            speed    | "URGENT"
+            bySpeed  | {"HIGH":"a","URGENT":"b"}
+            enumMap  | {"HIGH":"a","URGENT":"b"}
+            byInt    | {"1":"a","-2":null}
+            byFlag   | {"true":"a"}
+            byDouble | {"NaN":"a","-0.0":"b"}
+            byMonth  | {"MARCH":"a"}
+            byDuration | {"PT1M":"a"}
+            nested   | {"a":{"1":{"axles":1,"name":"a"}},"b":{}}
+            oldDate  | "2027-02-03T00:00:00.001Z"
+            locale   | "de-CH"
+            zone     | "Europe/Oslo"
+            period   | "P1Y2D"
+            time     | "23:00:01"
+            yearMonth | "2031-02"
+            monthDay | "--02-03"
+            crate    | {"tons":3}
+            big      | 100000000000000000000
+            anything | {"a":[1,0.10,true,null]}
+            text     | "\\uD83D and é"
             """)
     void whatFitsComesBackAsItWas(String type, String json) throws NoSuchMethodException {
-        assertThat(AppJson.MAPPER.writeValueAsString(read(type, json))).isEqualTo(json);
+        assertThat(AppJson.write(read(type, json))).isEqualTo(json);
+    }
+
+    /** Shows clients/03, clients/04 and clients/05. */
+    @Test
+    void aResultThatJsonCannotHoldIsAnErrorOfACallThatSucceeded() {
+        Leg route = null;
+        for (int i = 0; i < 60; i++) {
+            route = new Leg(route, route);
+        }
+        List<Object> cycle = new ArrayList<>();
+        cycle.add(cycle);
+        for (Object result : List.of(
+                route,
+                cycle,
+                Map.of(1, "a", "1", "b"),
+                Map.of(new Load((byte) 1, "a"), 1),
+                BitSet.valueOf(new byte[] {5}),
+                new AtomicIntegerArray(2),
+                List.of(new StringJoiner(",").add("a")))) {
+            assertThat(Outcomes.returned(result))
+                    .as(result.getClass().getName())
+                    .startsWith("{\"state\":\"succeeded\",\"resultError\":");
+        }
+    }
+
+    /** Shows clients/05, which is review/04. */
+    @Test
+    void aResultBeyondWhatJacksonReadsIsGivenWhole() {
+        BigInteger large = BigInteger.TEN.pow(1_500);
+        assertThat(Outcomes.ofCall("a", "1-2", Outcomes.returned(Map.of("k".repeat(60_000), large))))
+                .isEqualTo("{\"id\":\"a\",\"thread\":\"1-2\",\"state\":\"succeeded\",\"result\":{\"%s\":%s}}"
+                        .formatted("k".repeat(60_000), large));
     }
 }

@@ -8,6 +8,7 @@ import dev.weft.weave.hierarchy.Hierarchy;
 import dev.weft.weave.rewrite.Weaver;
 import java.io.File;
 import java.lang.instrument.ClassFileTransformer;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,12 +25,13 @@ import org.jspecify.annotations.Nullable;
 /** Weaves the classes of a user's own JVM, so that it can be a client of a cluster. */
 public final class Transformer implements ClassFileTransformer {
 
+    private static final String AGENT_OPTION = "-javaagent:";
     private static final ClassLoader SYSTEM = ClassLoader.getSystemClassLoader();
 
     private final Ancestors ancestors = new Ancestors();
     private final Map<ClassLoader, Weaver> weavers = new WeakHashMap<>();
     private final Set<String> jdkPackages = new HashSet<>();
-    private final Set<String> runtimeClasses;
+    private final Set<String> agentsClasses = new HashSet<>();
 
     /** Scans the class path. The runtime calls its libraries under its own lock, so nothing in its jar is woven. */
     public Transformer(Path runtimeJar) {
@@ -38,7 +40,8 @@ public final class Transformer implements ClassFileTransformer {
                 jdkPackages.addAll(module.getPackages());
             }
         }
-        runtimeClasses = new ClassPath(List.of(runtimeJar)).names();
+        agentsClasses.addAll(new ClassPath(List.of(runtimeJar)).names());
+        agentsClasses.addAll(classesOfLaterAgents());
         List<Path> entries = Stream.of(System.getProperty("java.class.path", "").split(File.pathSeparator))
                 .filter(entry -> !entry.isEmpty())
                 .map(Path::of)
@@ -50,6 +53,22 @@ public final class Transformer implements ClassFileTransformer {
         hierarchy.declareRenames(SYSTEM);
         weavers.put(SYSTEM, new Weaver(hierarchy));
         Weaving.byAgent((loader, bytes) -> seesRuntime(loader) ? weave(loader, bytes) : bytes);
+    }
+
+    /**
+     * Such an agent may put calls of its own classes into the runtime's, so they must not call the runtime in turn. Its jar
+     * is not on the class path yet, and a class that is there already belongs to the application.
+     */
+    private static List<String> classesOfLaterAgents() {
+        List<Path> jars = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.startsWith(AGENT_OPTION))
+                .map(option -> Path.of(option.substring(AGENT_OPTION.length()).split("=", 2)[0]))
+                .toList();
+        return jars.stream()
+                .skip(1)
+                .flatMap(jar -> new ClassPath(List.of(jar)).names().stream())
+                .filter(name -> SYSTEM.getResource(name + ".class") == null)
+                .toList();
     }
 
     @Override
@@ -83,10 +102,9 @@ public final class Transformer implements ClassFileTransformer {
     }
 
     private boolean isWoven(String name) {
-
         return !Names.isWeft(name)
                 && !name.startsWith("jdk/")
-                && !runtimeClasses.contains(name)
+                && !agentsClasses.contains(name)
                 && !jdkPackages.contains(Names.dotted(name.substring(0, Math.max(0, name.lastIndexOf('/')))));
     }
 

@@ -124,14 +124,20 @@ class EmbeddedTest {
     /** Each of the libraries is named by one of its classes. */
     private static Command client(boolean withAgent, Class<?> main, List<Class<?>> libraries, String... args)
             throws Exception {
+        return client(withAgent ? List.of(weftAgent()) : List.of(), main, libraries, args);
+    }
+
+    private static String weftAgent() {
+        return "-javaagent:" + Installation.current().app("weft-agent");
+    }
+
+    private static Command client(List<String> options, Class<?> main, List<Class<?>> libraries, String... args) {
         String classPath = Stream.concat(Stream.of(main, Weft.class), libraries.stream())
                 .map(type -> TestCluster.locationOf(type).toString())
                 .collect(Collectors.joining(File.pathSeparator));
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        if (withAgent) {
-            command.add("-javaagent:" + Installation.current().app("weft-agent"));
-        }
+        command.addAll(options);
         command.addAll(List.of("-cp", classPath, main.getName()));
         command.addAll(List.of(args));
         return Command.start(new ProcessBuilder(command));
@@ -186,6 +192,18 @@ class EmbeddedTest {
             // With the agent, the JDK warns of the runtime's native library.
             assertThat(client.awaitSuccess().lines().filter(line -> !line.isEmpty() && !line.startsWith("WARNING:")))
                     .containsExactly("balance 11 true", "balance 11 true");
+        }
+    }
+
+    /** Shows clients/11. */
+    @Test
+    void runsBesideJacocoInEitherOrder() throws Exception {
+        String jacoco =
+                "-javaagent:" + TestCluster.APP.resolveSibling("jacoco/org.jacoco.agent-runtime.jar") + "=output=none";
+        for (List<String> agents : List.of(List.of(jacoco, weftAgent()), List.of(weftAgent(), jacoco))) {
+            try (Command client = client(agents, Client.class, List.of())) {
+                assertThat(client.awaitSuccess()).containsSubsequence("balance 11 true", "balance 11 true");
+            }
         }
     }
 

@@ -22,6 +22,7 @@ import java.util.Optional;
 public final class RollTurn implements AutoCloseable {
     static final Duration READY_LIMIT = Duration.ofMinutes(10);
 
+    private static final Duration POLL = Duration.ofMillis(100);
     private static final String LOCK = "roll.lock";
     private static final String DRAINED = "roll.drained";
 
@@ -63,7 +64,15 @@ public final class RollTurn implements AutoCloseable {
         if (left.isPresent()) {
             Console.say("taking back " + left.get() + ", which an earlier roll has left drained");
             takeBack();
-            cluster.awaitReady(READY_LIMIT);
+            // That roll may have told the node to stop, so it can still end while this one waits.
+            long deadline = System.nanoTime() + READY_LIMIT.toNanos();
+            while (cluster.process(left.get()).alive() && !cluster.ready() && System.nanoTime() - deadline < 0) {
+                Thread.sleep(POLL);
+            }
+            if (!cluster.process(left.get()).alive()) {
+                cluster.start(left.get());
+                cluster.awaitReady(READY_LIMIT);
+            }
         }
     }
 

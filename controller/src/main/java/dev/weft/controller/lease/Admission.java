@@ -105,7 +105,9 @@ final class Admission {
             if (digests.isEmpty()) {
                 return new FromController.Wait("the cluster has no node: start its nodes");
             }
-            if (!profile.digest().isEmpty() && !digests.contains(profile.digest())) {
+            // A client that has been a member stays through a roll, so it must be able to come back after one.
+            boolean isNew = joiner.join.ticket().attempt() == 0;
+            if (isNew && !profile.digest().isEmpty() && !digests.contains(profile.digest())) {
                 return refuseAfter(
                         WRONG_CODE_TICKS,
                         joiner,

@@ -397,6 +397,20 @@ class LeaseTest {
         world.await(100, cluster.client("y", "other").client::leased);
     }
 
+    /** Shows tools/05. */
+    @Test
+    void aClientThatHasOutlivedTheNodesCodeJoinsAgain() {
+        Member node = cluster.new Member("d", "md", true, "earlier");
+        cluster.settle();
+        Member client = cluster.client("x", "earlier");
+        cluster.settle();
+        node.client.leave(false, node.host::kill);
+        client.host.pause();
+        world.run(6_000);
+        client.host.resume();
+        world.await(5_000, () -> !client.expulsions.isEmpty() && client.client.leased());
+    }
+
     @Test
     void cleanExitsWaitForNoLeaseAndAnIdleClientsForNoBarrier() {
         Member client = cluster.client("x", "app");

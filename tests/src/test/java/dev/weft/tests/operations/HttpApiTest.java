@@ -3,6 +3,8 @@ package dev.weft.tests.operations;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.Exposed;
+import dev.weft.Shared;
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
@@ -17,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +39,29 @@ class HttpApiTest {
 
     /** Both the yard's key and the idempotency key of the call under test. */
     private final String key = fresh();
+
+    /** It is not public, so its public subclass has a bridge for each method. */
+    static class Table<K, V> {
+        final Map<K, V> rows = new HashMap<>();
+
+        @Exposed
+        public synchronized void put(K key, V value) {
+            rows.put(key, value);
+        }
+    }
+
+    @Shared
+    public static class Stock extends Table<Long, Integer> {
+        @Exposed
+        public synchronized int level(long item) {
+            return rows.getOrDefault(item, 0);
+        }
+
+        @Exposed
+        public Map<Yard, Integer> echo(Map<Yard, Integer> levels) {
+            return levels;
+        }
+    }
 
     @BeforeAll
     static void start() throws InterruptedException {
@@ -193,13 +220,23 @@ class HttpApiTest {
                 .isEqualTo("cancelled");
     }
 
+    /** Shows clients/01. */
     @Test
-    void aWaitOutlastsTheLimitOnSendingARequestEvenWithABodyThatNobodyNeeds() throws Exception {
-        web.call(key, 0, body("outlastInterrupt", "4000"));
-        try (Web hasty = Web.start(cluster, List.of("-Dsun.net.httpserver.maxReqTime=1"))) {
-            assertThat(hasty.post("v1/calls/" + key + "/cancel?wait=60", "{}").field("state"))
-                    .isEqualTo("succeeded");
-        }
+    void anInheritedMethodTakesTheTypesThatTheSharedClassGives() throws Exception {
+        assertRefused(400, "args[0] is not a java.lang.Long", body(Stock.class, "put", "\"x\", 1"));
+        assertRefused(400, "args[1] is not a java.lang.Integer", body(Stock.class, "put", "7, 1.5"));
+        assertThat(web.call(key, 60, body(Stock.class, "put", "7, 12")).field("state"))
+                .isEqualTo("succeeded");
+        assertThat(web.call(fresh(), 60, body(Stock.class, "level", "7")).field("result"))
+                .isEqualTo("12");
+    }
+
+    /** Shows clients/03. */
+    @Test
+    void aSharedObjectIsItsKeyAlsoAsTheKeyOfAMap() throws Exception {
+        assertThat(web.call(key, 60, body(Stock.class, "echo", "{\"north\": 3}"))
+                        .text())
+                .contains("\"result\":{\"north\":3}");
     }
 
     @Test
@@ -343,8 +380,12 @@ class HttpApiTest {
     }
 
     private String body(String method, String args) {
+        return body(Yard.class, method, args);
+    }
+
+    private String body(Class<?> type, String method, String args) {
         return "{\"class\": \"%s\", \"key\": \"%s\", \"method\": \"%s\", \"args\": [%s]}"
-                .formatted(Yard.class.getName(), key, method, args);
+                .formatted(type.getName(), key, method, args);
     }
 
     private int loads() throws Exception {

@@ -10,13 +10,13 @@ import java.util.Locale;
 public enum ThreadState implements Writable {
     /** Its head runs, or is ready to. */
     RUNNING,
-    /** It queues for a shared object's monitor. */
+    /** It queues for a shared object's monitor, or waits while another thread constructs or loads the object. */
     BLOCKED,
     /** It is in {@code wait} on a shared object. */
     WAITING,
     /** It sleeps, joins, or waits for something of its own process. */
     PARKED,
-    /** It waits for the runtime: for a save, an object that is being made or moved, or a lease. */
+    /** It waits for the runtime: for a save, an object that is being moved, or a lease. */
     STALLED,
     /** Its head is on another member, or on its way. */
     CALLING,

@@ -12,6 +12,7 @@ import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
@@ -85,11 +86,25 @@ final class Bodies implements Application {
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
+        space.knownClasses.requireOneName(
+                identity.type.type, name -> space.threads.refs(name).size());
         Object body = identity.type.blank(identity);
         identity.bind(body);
         bind.accept(body);
-        Parts.loading(identity, () -> catalog.loading(body, () -> values.load(body, state)));
+        Parts.loading(
+                identity, () -> catalog.loading(body, () -> identity.setHasAddedFields(values.load(body, state))));
         return body;
+    }
+
+    @Override
+    public boolean hasComputedFields(Object body) {
+        return Identity.require(body).hasAddedFields();
+    }
+
+    @Override
+    public boolean mayLockWhenMade(Ref ref) {
+        SharedType type = catalog.typeOf(ref);
+        return type.callbacks.hasOnLoad() || !PlainConstructors.arePlain(type.type);
     }
 
     @Override

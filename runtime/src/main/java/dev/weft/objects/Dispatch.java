@@ -68,10 +68,10 @@ public final class Dispatch {
         }
     }
 
-    /** The innermost frame, if the target is a handle to that frame's own object. */
+    /** The innermost frame, if the target is a handle to that frame's own object, and that has not been deleted since. */
     private @Nullable Frame ownFrame(Identity target) {
         Frame frame = threads.frame();
-        return frame != null && frame.ref().equals(target.ref) ? frame : null;
+        return frame != null && frame.ref().equals(target.ref) && !frame.isInDeletedBody() ? frame : null;
     }
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {

@@ -14,6 +14,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -205,7 +206,12 @@ final class OtherThreads {
                 }
             }
         }
-        return query.reply().get();
+        ThreadSegments.joining(query.thread());
+        try {
+            return query.reply().get();
+        } finally {
+            ThreadSegments.joining(null);
+        }
     }
 
     private static Outcome outcome(ThreadId thread, Reply reply) {

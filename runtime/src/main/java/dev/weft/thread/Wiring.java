@@ -12,6 +12,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.Arrivals;
 import dev.weft.thread.call.BodyMaker;
+import dev.weft.thread.call.BodyWaits;
 import dev.weft.thread.call.Calls;
 import dev.weft.thread.call.Deletions;
 import dev.weft.thread.call.Entries;
@@ -116,6 +117,7 @@ final class Wiring implements Upcalls {
     private final Failovers failovers;
     private final LargeTransfers transfers;
     private final Arrivals arrivals;
+    private final BodyWaits bodyWaits;
     private boolean ticking;
 
     Wiring(
@@ -161,12 +163,15 @@ final class Wiring implements Upcalls {
 
         transfers =
                 new LargeTransfers(loop, local, segments, member -> local.expelled() != null || local.isGone(member));
-        ShardOperations shardOperations = new ShardOperations(local, app, exports, writer, this::wakeUpAdded);
+        ShardOperations shardOperations =
+                new ShardOperations(local, app, residents, exports, writer, this::wakeUpAdded);
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
-        Entries entries = new Entries(causality, monitors, unlocked, new BodyMaker(local, app, saves, frames));
-        Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer);
-        Operations operations =
-                new Operations(invocations, new Deletions(monitors, saves), entries, frames, monitors, shardOperations);
+        Deletions deletions = new Deletions(app, monitors, saves);
+        BodyMaker bodies = new BodyMaker(local, app, saves, frames);
+        bodyWaits = new BodyWaits(local, segments);
+        Entries entries = new Entries(app, causality, monitors, unlocked, bodies, bodyWaits);
+        Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer, bodies);
+        Operations operations = new Operations(invocations, deletions, entries, frames, monitors, shardOperations);
         HeadMoves heads = new HeadMoves(local, saveTracker, causality, notices, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
         IncomingCalls incoming =
@@ -252,6 +257,7 @@ final class Wiring implements Upcalls {
             case Message.Retract retract -> interrupts.retracted(retract);
             case Message.Redirect redirect -> interrupts.redirected(redirect);
             case Raised raised -> interrupts.acknowledged(raised.number());
+            case Message.Probe probe -> bodyWaits.follow(probe);
             case Dead dead -> fencing.told(from, dead);
             case Stopped stopped -> fencing.confirmed(from, stopped);
             case Join join -> origin.join(from, join);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.link.Links;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Membership;
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
@@ -100,6 +101,7 @@ final class LoneNode implements AutoCloseable {
         });
         View view = fake(View.class, (name, arguments) -> switch (name) {
             case "shards" -> map;
+            case "restoration" -> Restoration.NEVER;
             case "member" -> isEvicted(arguments[0]) ? null : fake(View.Member.class, (_, _) -> "a member");
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";

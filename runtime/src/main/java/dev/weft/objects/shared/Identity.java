@@ -45,6 +45,9 @@ public final class Identity {
     /** Whether its constructor is running. The first save follows it, and other threads cannot enter till then. */
     private volatile boolean constructing;
 
+    /** Whether its load has given defaults to fields that the state lacked. */
+    private boolean hasAddedFields;
+
     /** Whether the runtime has said that this body is no longer the live one. */
     private volatile boolean dropped;
 
@@ -117,6 +120,14 @@ public final class Identity {
 
     public void setConstructing(boolean running) {
         constructing = running;
+    }
+
+    public boolean hasAddedFields() {
+        return hasAddedFields;
+    }
+
+    public void setHasAddedFields(boolean any) {
+        hasAddedFields = any;
     }
 
     public void setLoader(@Nullable Thread thread) {

@@ -27,8 +27,18 @@ public interface Application {
      */
     Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
+    /** False only if constructing or loading the object cannot lead to its monitor. */
+    default boolean mayLockWhenMade(Ref ref) {
+        return true;
+    }
+
     default ThreadContext context() {
         return ThreadContext.NONE;
+    }
+
+    /** Whether {@link #load} has worked out values for fields that the state lacks, and could give others next time. */
+    default boolean hasComputedFields(Object body) {
+        return false;
     }
 
     /** Comes after {@link #load}, before other threads may enter. Returns whether it has run the application's hook. */

@@ -5,8 +5,10 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ResidentObject.Making;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.Objects;
 
 /** Gives an object its body, loaded or constructed, on the thread that has become its maker. */
 public final class BodyMaker {
@@ -34,31 +36,32 @@ public final class BodyMaker {
     void make(ThreadSegment segment, ResidentObject resident) {
         Object body = null;
         try {
-            byte[] state = resident.state();
-            body = state == null ? construct(segment, resident) : load(segment, resident, state);
+            body = resident.making() == Making.CONSTRUCTING ? construct(segment, resident) : load(segment, resident);
         } finally {
             try (var _ = local.loop.lock()) {
-                TaskGroup.end(resident, body == null ? TaskGroup.State.UNDONE : TaskGroup.State.RELEASED);
-                if (body == null) {
+                if (body == null || segment.death() != null) {
                     giveUp(segment, resident);
+                } else {
+                    resident.setBody(body);
                 }
-                resident.setBody(body);
                 resident.endMaking();
             }
         }
     }
 
     /**
-     * The half-made body goes, with all that was written in it. So a dead maker's hold leaves nothing to undo, which
-     * could only wait for the next maker while that waits for the monitor. Those who were let into a load fail.
+     * The half-made body goes, with all that is unsaved in it. So a dead maker's hold leaves nothing to undo. Those who were
+     * let in fail.
      */
     private static void giveUp(ThreadSegment maker, ResidentObject resident) {
-        if (resident.history() != null) {
-            for (Frame frame : resident.frames.all()) {
-                if (frame.segment != maker) {
-                    frame.segment.kill("it was inside " + resident.ref + ", whose load failed");
-                }
+        String reason = "it was inside " + resident.ref + ", which could not be loaded or constructed";
+        for (Frame frame : resident.frames.all()) {
+            if (frame.segment != maker && frame.maybeBody() == resident.body()) {
+                frame.segment.kill(reason);
             }
+        }
+        if (resident.hasLetIn() && resident.holder() != null && resident.holder() != maker) {
+            resident.holder().kill(reason);
         }
         resident.dropBody();
     }
@@ -66,25 +69,74 @@ public final class BodyMaker {
     /** The segment is about to call an object. */
     public static void calling(ThreadSegment segment) {
         ResidentObject resident = segment.loadingHere();
-        if (resident != null && resident.making() == ResidentObject.Making.LOADING) {
+        if (resident != null && !resident.isCostlyToLoad()) {
             try (var _ = segment.loop().lock()) {
-                resident.loadCallsOut();
+                resident.markCostlyToLoad();
             }
         }
     }
 
-    private Object load(ThreadSegment segment, ResidentObject resident, byte[] state) {
+    /**
+     * A call from outside is about to return. If it has come into a body that is not yet saved like any other, its changes
+     * must not depend on how the making ends: its caller will build on them.
+     */
+    void returning(Frame call) {
+        ResidentObject resident = call.resident;
+        ThreadSegment segment = call.segment;
+        if (resident.maker() == null || call.touched() == 0 || TaskGroup.helpsToMake(resident)) {
+            return;
+        }
+        boolean savesNow;
+        try (var _ = local.loop.lock()) {
+            savesNow = resident.making() == Making.CONSTRUCTING && !(resident.isDeletedInHold() && call.isInHold());
+            if (resident.making() == Making.LOADING) {
+                resident.markLetIn();
+                if (resident.maker() != segment && (call.written != 0 || !segment.isInsideLoad())) {
+                    segment.kill("it may have changed " + resident.ref + ", whose state could not be read to the end"
+                            + " before this thread went on");
+                }
+            }
+        }
+        if (savesNow) {
+            saves.saveMade(segment, resident);
+        }
+    }
+
+    private Object load(ThreadSegment segment, ResidentObject resident) {
         ResidentObject outer = segment.loadingHere();
         boolean wasLoading = segment.isInsideLoad();
         segment.setLoading(resident, true);
         try {
-            Object loaded = app.load(resident.ref, state, resident::setBody);
-            if (app.loaded(loaded)) {
-                calling(segment); // its hook counts as a call, so the body stays in the heap for a while
+            Object body = app.load(resident.ref, Objects.requireNonNull(resident.state()), resident::setBody);
+            segment.setLoading(resident, false);
+            boolean mayHaveChanged = app.hasComputedFields(body);
+            try (var _ = local.loop.lock()) {
+                resident.setBody(body);
+                mayHaveChanged |= resident.hasLetIn();
+                if (!mayHaveChanged) {
+                    resident.beginFinishing();
+                }
             }
-            return loaded;
+            if (mayHaveChanged) {
+                saves.saveMade(segment, resident);
+            }
+            runHook(segment, resident, body);
+            return body;
         } finally {
             segment.setLoading(outer, wasLoading);
+        }
+    }
+
+    /** A maker that has the monitor has run nothing else under it, and the hook's writes must not be undone with what follows. */
+    private void runHook(ThreadSegment segment, ResidentObject resident, Object body) {
+        try {
+            if (app.loaded(body)) {
+                calling(segment); // its hook counts as a call, so the body stays in the heap for a while
+            }
+        } finally {
+            if (resident.holder() == segment && segment.death() == null) {
+                saves.release(segment, resident);
+            }
         }
     }
 
@@ -99,14 +151,43 @@ public final class BodyMaker {
             try {
                 body = app.construct(frame);
             } catch (Throwable e) {
+                unmake(segment, resident);
                 throw new Thrown(e);
             }
             frame.bind(body);
-            saves.create(segment, resident);
+            if (!joinsDeletingHold(segment, resident)) {
+                saves.saveMade(segment, resident);
+            }
             return body;
         } finally {
             frame.markSaved();
             frames.leave(frame);
+        }
+    }
+
+    /** Whether the new body is saved or undone with the hold that deleted the old one. That may be releasing just now. */
+    private static boolean joinsDeletingHold(ThreadSegment segment, ResidentObject resident) {
+        if (!resident.isDeletedInHold() && resident.history() == null) {
+            return false;
+        }
+        boolean[] joins = {false};
+        segment.await(() -> {
+            if (resident.saver() != null) {
+                return resident.sleep(segment);
+            }
+            joins[0] = resident.isDeletedInHold();
+            if (joins[0]) {
+                resident.beginFinishing();
+            }
+            return true;
+        });
+        return joins[0];
+    }
+
+    /** A constructor that throws leaves no object, unless another thread has used that. */
+    private void unmake(ThreadSegment segment, ResidentObject resident) {
+        if (resident.exists() && !resident.isDeletedInHold() && !resident.hasLetIn() && segment.death() == null) {
+            saves.delete(segment, resident);
         }
     }
 }

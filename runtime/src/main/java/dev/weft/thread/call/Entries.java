@@ -1,6 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
+import dev.weft.thread.api.Application;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.UnlockedWrites;
@@ -10,6 +11,7 @@ import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a thread into an object on its owner. That has up to three parts: the body is loaded or constructed if it is
@@ -22,8 +24,8 @@ public final class Entries {
     }
 
     /**
-     * What an entry needs next. The body comes first: a constructor may take the monitor, so nobody who holds it may
-     * wait for one.
+     * What an entry needs next. A constructor or a hook may take the monitor. So the body comes first while the monitor is
+     * free, and while it is held, making the body is left to its holder.
      *
      * <pre>
      * BODY -> MONITOR -> FRAME -> INSIDE    A call without the monitor skips MONITOR.
@@ -56,6 +58,14 @@ public final class Entries {
         /** The thread has become the object's maker, and must load or construct the body before it goes on. */
         private boolean makesBody;
 
+        /** Null until it matters, and then the thread must ask the application, without the lock. */
+        private @Nullable Boolean makingMayLock;
+
+        private boolean asksClass;
+
+        /** The maker whose unfinished body the thread has been let into. */
+        private @Nullable ThreadSegment letInBy;
+
         private Entry(
                 ThreadSegment segment, ResidentObject resident, boolean locks, boolean makesFrame, boolean mustExist) {
             this.segment = segment;
@@ -76,9 +86,11 @@ public final class Entries {
                 return false;
             }
             if (stage == Stage.BODY) {
-                if (!hasBody()) {
-                    return makesBody;
+                boolean queuesFirst = locks && resident.maker() == null && resident.holder() != null;
+                if (!queuesFirst && !hasBody()) {
+                    return makesBody || asksClass;
                 }
+                bodyWaits.end(segment);
                 stage = locks ? Stage.MONITOR : Stage.FRAME;
             }
             if (stage == Stage.MONITOR) {
@@ -88,9 +100,10 @@ public final class Entries {
                 stage = UnlockedWrites.mayHaveCalls(segment, resident) ? Stage.SAVE : Stage.FRAME;
             }
             if (stage == Stage.FRAME) {
-                if (makesFrame && !hasBody()) {
-                    return makesBody; // it was deleted while the thread queued
+                if (!hasBody()) {
+                    return makesBody || asksClass; // it was deleted or given up while the thread queued
                 }
+                bodyWaits.end(segment);
                 if (makesFrame) {
                     TaskGroup.refuseIfUndone(resident.ref);
                     resident.push(segment);
@@ -102,42 +115,70 @@ public final class Entries {
 
         /** If there is none to use, the thread becomes its maker, or else waits for that. */
         private boolean hasBody() {
-            if (resident.body() != null && (resident.maker() == null || resident.maker() == segment || isLetIn())) {
-                return true;
+            ThreadSegment maker = resident.maker();
+            if (maker == null) {
+                return resident.body() != null || beginMaking();
             }
-            if (resident.maker() == segment) {
+            if (maker == segment && resident.body() == null) {
                 throw new RefusedError(
                         resident.ref + " was called before the constructor of its superclass had begun.");
             }
-            if (resident.maker() != null) {
-                return resident.sleep(segment);
+            boolean mayEnter = maker == segment || maker == letInBy || TaskGroup.helpsToMake(resident);
+            if (!mayEnter && bodyWaits.closesCycle(segment, resident) && hasUsableBody()) {
+                mayEnter = true;
+                letInBy = maker;
+                resident.markLetIn();
             }
-            if (mustExist && resident.history() == null) {
+            return (mayEnter && resident.body() != null) || resident.sleep(segment);
+        }
+
+        private boolean hasUsableBody() {
+            return resident.body() != null && resident.making() != ResidentObject.Making.DELETING;
+        }
+
+        /** Always false: the thread has work to do, or waits. */
+        private boolean beginMaking() {
+            if (resident.holder() != null && resident.holder() != segment && !mayMakeBesideHolder()) {
+                return !asksClass && resident.sleep(segment);
+            }
+            if (mustExist && !resident.exists()) {
                 throw new Absent();
             }
+            bodyWaits.end(segment);
             resident.beginMaking(
-                    segment,
-                    resident.history() == null ? ResidentObject.Making.CONSTRUCTING : ResidentObject.Making.LOADING);
+                    segment, resident.exists() ? ResidentObject.Making.LOADING : ResidentObject.Making.CONSTRUCTING);
             makesBody = true;
             return false;
         }
 
-        /**
-         * Objects that are keys in each other's collections call each other to load, and a constructor may wait for its
-         * tasks. Either would wait for ever.
-         */
-        private boolean isLetIn() {
-            return (segment.isInsideLoad() && resident.making() == ResidentObject.Making.LOAD_CALLING)
-                    || TaskGroup.joinedIn(resident) != null;
+        /** The holder may be waiting for its tasks. */
+        private boolean mayMakeBesideHolder() {
+            ThreadSegment holder = Objects.requireNonNull(resident.holder());
+            boolean isUndoing = resident.isDeletedInHold() && (holder.death() != null || resident.holdIsVoid());
+            if (!isUndoing && (TaskGroup.joinedIn(resident) != null || Boolean.FALSE.equals(makingMayLock))) {
+                return true;
+            }
+            asksClass = makingMayLock == null;
+            return !asksClass && bodyWaits.closesCycle(segment, resident) && !isUndoing;
         }
     }
 
+    private final Application app;
     private final Causality causality;
     private final Monitors monitors;
     private final UnlockedWrites unlocked;
     private final BodyMaker bodies;
+    private final BodyWaits bodyWaits;
 
-    public Entries(Causality causality, Monitors monitors, UnlockedWrites unlocked, BodyMaker bodies) {
+    public Entries(
+            Application app,
+            Causality causality,
+            Monitors monitors,
+            UnlockedWrites unlocked,
+            BodyMaker bodies,
+            BodyWaits bodyWaits) {
+        this.app = app;
+        this.bodyWaits = bodyWaits;
         this.causality = causality;
         this.monitors = monitors;
         this.unlocked = unlocked;
@@ -156,7 +197,15 @@ public final class Entries {
 
     /** Takes the monitor for a block that runs elsewhere. */
     void lock(ThreadSegment segment, ResidentObject resident) {
-        pass(new Entry(segment, resident, true, false, false));
+        Entry entry = new Entry(segment, resident, true, false, false);
+        try {
+            pass(entry);
+        } catch (RuntimeException | Error e) {
+            if (entry.holds()) {
+                monitors.exit(segment, resident);
+            }
+            throw e;
+        }
     }
 
     Frame begin(Entry entry) {
@@ -174,11 +223,18 @@ public final class Entries {
                     unlocked.holding(entry.segment, entry.resident);
                     entry.stage = Stage.FRAME;
                 }
-            } catch (Error e) {
+            } catch (RuntimeException | Error e) {
+                try (var _ = entry.segment.loop().lock()) {
+                    bodyWaits.end(entry.segment);
+                }
                 if (entry.stage == Stage.MONITOR || entry.stage == Stage.SAVE) {
                     monitors.giveUp(entry.segment, entry.resident);
                 }
                 throw e;
+            }
+            if (entry.asksClass) {
+                entry.asksClass = false;
+                entry.makingMayLock = app.mayLockWhenMade(entry.resident.ref);
             }
             if (entry.makesBody) {
                 entry.makesBody = false;
@@ -191,7 +247,7 @@ public final class Entries {
     boolean exists(ThreadSegment segment, ResidentObject resident) {
         boolean[] exists = {false};
         segment.await(() -> {
-            exists[0] = resident.history() != null;
+            exists[0] = resident.exists();
             return causality.exchangeDeps(segment, resident);
         });
         return exists[0];

@@ -26,6 +26,7 @@ public final class Invocations {
     private final Saves saves;
     private final ThreadSegments segments;
     private final Restorer restorer;
+    private final BodyMaker bodies;
 
     public Invocations(
             Application app,
@@ -34,7 +35,9 @@ public final class Invocations {
             Monitors monitors,
             Saves saves,
             ThreadSegments segments,
-            Restorer restorer) {
+            Restorer restorer,
+            BodyMaker bodies) {
+        this.bodies = bodies;
         this.app = app;
         this.entries = entries;
         this.frames = frames;
@@ -55,6 +58,7 @@ public final class Invocations {
                 byte[] reply;
                 try {
                     reply = app.invoke(frame, request);
+                    bodies.returning(frame);
                 } finally {
                     frames.end(frame);
                 }

@@ -10,7 +10,9 @@ import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
@@ -24,6 +26,7 @@ public final class ShardOperations {
 
     private final LocalMember local;
     private final Application app;
+    private final ResidentObjects residents;
     private final BackupExports exports;
     private final ShardWriter writer;
     private final ObjIntConsumer<Ref> onWakeUp;
@@ -31,11 +34,13 @@ public final class ShardOperations {
     public ShardOperations(
             LocalMember local,
             Application app,
+            ResidentObjects residents,
             BackupExports exports,
             ShardWriter writer,
             ObjIntConsumer<Ref> onWakeUp) {
         this.local = local;
         this.app = app;
+        this.residents = residents;
         this.exports = exports;
         this.writer = writer;
         this.onWakeUp = onWakeUp;
@@ -67,7 +72,12 @@ public final class ShardOperations {
 
     private Reply list(ThreadSegment segment, int shard, String type) {
         Out out = new Out();
-        local.shards().refs(shard, Ref.prefix(type)).forEach(ref -> ref.write(out));
+        for (Ref ref : local.shards().refs(shard, Ref.prefix(type))) {
+            ResidentObject resident = residents.get(shard, ref);
+            if (resident == null || resident.holder() != segment || resident.exists()) {
+                ref.write(out);
+            }
+        }
         dependOnAll(segment, shard);
         return Reply.done(out.toBytes());
     }

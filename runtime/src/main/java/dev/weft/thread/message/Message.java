@@ -48,6 +48,7 @@ public sealed interface Message extends Writable {
             case 42 -> new Redirect(in.varint(), in.varint());
             case 43 -> new ToHead(ThreadId.read(in), in.varint(), in.varint());
             case 44 -> new HeadStatus(in.varint(), Thread.State.values()[in.u8()], in.bool());
+            case 50 -> new Probe(ThreadId.read(in), ThreadId.read(in), in.count(), in.i64(), in.i64());
             case 60 -> new Piece(ThreadId.read(in), in.bool(), in.bytes());
             case 61 -> new PieceTaken();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
@@ -222,6 +223,21 @@ public sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             out.u8(44).varint(question).u8(state.ordinal()).bool(interrupted);
+        }
+    }
+
+    /**
+     * Towards the head of a thread that the waiter waits for, perhaps by way of others; see {@code BodyWaits}.
+     *
+     * @param path a hash of the waits that it has passed
+     * @param expected the path of the probe whose return has sent this one, or 0
+     */
+    record Probe(ThreadId waiter, ThreadId thread, int steps, long path, long expected) implements Message {
+        @Override
+        public void write(Out out) {
+            waiter.write(out.u8(50));
+            thread.write(out);
+            out.varint(steps).i64(path).i64(expected);
         }
     }
 

@@ -48,6 +48,9 @@ public final class Restorer {
      */
     public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields, Runnable first) {
         undoer.await(() -> {
+            if (resident.holder() == undoer && resident.isDeletedInHold()) {
+                failUsersOfNewBody(undoer, resident); // a maker may be queueing for the monitor
+            }
             if (resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident)) {
                 first.run();
                 return true;
@@ -65,17 +68,38 @@ public final class Restorer {
         }
     }
 
-    /** For the holder or the constructor's thread, which is the object's saver and is spared. */
+    /** For the holder, which is the object's saver and is spared. */
     void undoHold(ThreadSegment saver, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
             resident.beginUndoingHold(saver);
             voiding(resident);
         }
-        restore(saver, resident, UnsavedChanges::ofHolder);
+        boolean deleted = resident.isDeletedInHold();
+        if (!deleted) {
+            restore(saver, resident, UnsavedChanges::ofHolder);
+        }
         try (var _ = local.loop.lock()) {
             stopTasks(resident);
+            if (deleted) {
+                failUsersOfNewBody(saver, resident);
+                resident.settleDeletion();
+                resident.dropBody(); // the next use loads the last save
+            }
             if (resident.holder() == saver) {
                 resident.holdUndone();
+            }
+        }
+    }
+
+    private static void failUsersOfNewBody(ThreadSegment saver, ResidentObject resident) {
+        List<ThreadSegment> users = new ArrayList<>();
+        resident.frames.all().forEach(frame -> users.add(frame.segment));
+        if (resident.maker() != null) {
+            users.add(resident.maker());
+        }
+        for (ThreadSegment user : users) {
+            if (user != saver) {
+                user.kill("it was inside " + resident.ref + " when its deletion was undone");
             }
         }
     }

@@ -63,6 +63,9 @@ public final class Saves {
     /** The holder leaves the monitor, or waits. */
     public void release(ThreadSegment segment, ResidentObject resident) {
         segment.checkAlive();
+        if (resident.isDeletedInHold() && releaseDeletion(segment, resident)) {
+            return;
+        }
         if ((resident.touchedBy(segment) != 0 || resident.tasks() != null) && resident.maySave(segment)) {
             save(segment, resident, release);
             for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
@@ -73,9 +76,43 @@ public final class Saves {
         }
     }
 
-    /** The first save, after the constructor. */
-    public void create(ThreadSegment segment, ResidentObject resident) {
-        save(segment, resident, release);
+    /** False if the object has been made anew since its holder deleted it. */
+    private boolean releaseDeletion(ThreadSegment holder, ResidentObject resident) {
+        holder.await(() -> Snapshots.claim(holder, resident));
+        try {
+            try (var _ = local.loop.lock()) {
+                if (resident.exists()) {
+                    return false;
+                }
+            }
+            write(holder, resident, null);
+            try (var _ = local.loop.lock()) {
+                resident.settleDeletion();
+                resident.holdSaved();
+            }
+            return true;
+        } finally {
+            Snapshots.finish(resident);
+        }
+    }
+
+    /** Saves a body that is being made, as it stands. From then on it is saved like any other. */
+    public void saveMade(ThreadSegment segment, ResidentObject resident) {
+        save(segment, resident, new Made());
+    }
+
+    private final class Made implements Kind {
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            byte[] state = whole(saver, resident);
+            try (var _ = local.loop.lock()) {
+                resident.beginFinishing();
+            }
+            return state;
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {}
     }
 
     private final class Release implements Kind {
@@ -107,18 +144,14 @@ public final class Saves {
         }
     }
 
-    public boolean delete(ThreadSegment segment, ResidentObject resident) {
-        boolean existed = resident.history() != null;
-        if (existed) {
+    /** Writes that the object is deleted. */
+    public void delete(ThreadSegment segment, ResidentObject resident) {
+        segment.await(() -> Snapshots.claim(segment, resident));
+        try {
             write(segment, resident, null);
+        } finally {
+            Snapshots.finish(resident);
         }
-        if (resident.body() != null) {
-            app.deleted(resident.body());
-        }
-        try (var _ = local.loop.lock()) {
-            resident.dropBody();
-        }
-        return existed;
     }
 
     /** For the saver: the live state, with everybody's changes. */
@@ -169,6 +202,7 @@ public final class Saves {
             written = true;
             if (kind == release && resident.holder() == segment) {
                 resident.holdSaved(); // before the next saver looks, or it would leave these fields to this release
+                resident.settleDeletion();
             }
         } finally {
             if (resident.frames.isCovering()) {

@@ -255,6 +255,11 @@ public final class Frame {
         return Objects.requireNonNull(body);
     }
 
+    /** Its own thread has deleted the object, and goes on in what is left. */
+    public boolean isInDeletedBody() {
+        return resident != null && body != resident.body;
+    }
+
     /** Names the body that is being constructed, so that calls back into it find it. */
     public void bind(Object constructed) {
         body = constructed;

@@ -150,7 +150,12 @@ public final class Lifetime implements Outcome {
             joinedFromOutside = true;
         }
         if (nanos == Long.MAX_VALUE) {
-            done.await();
+            ThreadSegments.joining(thread);
+            try {
+                done.await();
+            } finally {
+                ThreadSegments.joining(null);
+            }
         } else if (!done.await(nanos, TimeUnit.NANOSECONDS) && !ended) {
             throw new TimeoutException("thread " + thread + " has not ended");
         }

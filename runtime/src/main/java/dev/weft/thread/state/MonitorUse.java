@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.model.ThreadId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,15 @@ public final class MonitorUse {
     @Nullable
     ThreadSegment behindInLine;
 
-    /** When it joined its present line. */
+    /** The object that it waits to enter, since that has no finished body. */
+    @Nullable
+    ResidentObject awaitedBody;
+
+    /** The thread whose end it waits for, with no limit. */
+    @Nullable
+    ThreadId joined;
+
+    /** When it joined its present line, or began one of those two waits. */
     long awaitingSinceNanos;
 
     /** How long it stood in its latest queue, until that has been counted for a frame. */
@@ -52,6 +61,14 @@ public final class MonitorUse {
             above.heldBelow = resident.heldBelow;
         }
         resident.heldBelow = null;
+    }
+
+    /** The thread that this one cannot go on without, as far as the runtime knows. */
+    public @Nullable ThreadId blocker() {
+        ThreadSegment blocker = awaitedBody != null
+                ? awaitedBody.awaitedForBody()
+                : awaited != null && !place.isWaiting() ? awaited.holder : null;
+        return blocker != null ? blocker.id : joined;
     }
 
     public void startClock(long nowNanos) {
@@ -86,6 +103,10 @@ public final class MonitorUse {
 
     public @Nullable ResidentObject awaited() {
         return awaited;
+    }
+
+    public @Nullable ResidentObject awaitedBody() {
+        return awaitedBody;
     }
 
     public Monitor.Place place() {

@@ -36,20 +36,22 @@ public final class ResidentObject extends Monitor {
     }
 
     /**
-     * What the object's {@link #maker} is doing. Others wait to enter meanwhile.
+     * What the object's {@link #maker} is doing. Others wait to enter meanwhile. The rules are in {@code
+     * docs/internals/lifecycle.md}.
      *
      * <pre>
      * NOTHING -> CONSTRUCTING, LOADING, DELETING -> NOTHING
-     *            LOADING -> LOAD_CALLING -> NOTHING
+     *            CONSTRUCTING, LOADING -> FINISHING -> NOTHING
      * </pre>
      */
     public enum Making {
         NOTHING,
+        /** Nothing of the body is saved. */
         CONSTRUCTING,
-        /** Code that the load runs may call back into the body, and nothing is saved meanwhile. */
+        /** Its state is being read. Code that this runs may call back into the body, and nothing is saved meanwhile. */
         LOADING,
-        /** The load has called other objects. The body's fields are filled, but for its collections. */
-        LOAD_CALLING,
+        /** The body is saved like any other, while its hook or the rest of its constructor runs. */
+        FINISHING,
         DELETING
     }
 
@@ -107,6 +109,26 @@ public final class ResidentObject extends Monitor {
     @Nullable
     ThreadSegment maker;
 
+    /** Whether the maker has had another thread let in. */
+    private boolean hasLetIn;
+
+    /** Null until the maker starts a task that may hold parts of the body. Such a task may enter at once. */
+    @Nullable
+    TaskGroup helpers;
+
+    /** Null until the maker starts any other task. Such a task enters only once the maker may be waiting for it. */
+    @Nullable
+    TaskGroup makersTasks;
+
+    /** The threads that wait for a body to enter, longest first; null for none. */
+    private @Nullable Set<ThreadSegment> bodyWaiters;
+
+    /**
+     * The holder has deleted the object, and not released it since. So {@link #history} is what an undoing brings back, any
+     * body is a new one, and the hold counts as having changed every field.
+     */
+    private boolean deletedInHold;
+
     /** Its load has called other objects, so the body is worth keeping. */
     boolean costlyToLoad;
 
@@ -130,7 +152,7 @@ public final class ResidentObject extends Monitor {
     @Nullable
     ResidentObject heldBelow;
 
-    /** Null until the holder, or the constructor, starts a task. */
+    /** Null until the holder starts a task. */
     @Nullable
     TaskGroup tasks;
 
@@ -276,9 +298,7 @@ public final class ResidentObject extends Monitor {
         if (sharedHold != null) {
             sharedHold = null; // it is volatile, and the test spares nearly every release a fence
         }
-        if (maker == null) {
-            TaskGroup.end(this, segment.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);
-        }
+        TaskGroup.end(this, segment.death == null ? TaskGroup.State.RELEASED : TaskGroup.State.UNDONE);
         wakeSleepers();
         if (holderQueued && segment.monitors.contended > 0) {
             segment.monitors.contended--;
@@ -305,30 +325,78 @@ public final class ResidentObject extends Monitor {
         body = made;
     }
 
-    /** The object has been deleted, or could not be made. Its body and the hold's changes no longer count. */
+    /** The object has been deleted, or could not be made. Its body and the changes in that no longer count. */
     public void dropBody() {
         body = null;
-        heldTouched = 0;
+        heldTouched = deletedInHold ? Frame.ALL_FIELDS : 0;
+        sharedHold = null;
         mustStay = false;
-        TaskGroup.end(this, TaskGroup.State.RELEASED);
+    }
+
+    /** Comes before {@link #dropBody}. */
+    public void deleteInHold() {
+        deletedInHold = history != null;
+    }
+
+    /** The hold that deleted the object is saved, or is being undone. */
+    public void settleDeletion() {
+        deletedInHold = false;
+    }
+
+    /** As its holder sees it. */
+    public boolean exists() {
+        return history != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
     }
 
     public void beginMaking(ThreadSegment segment, Making what) {
         maker = segment;
         making = what;
         costlyToLoad = false;
+        hasLetIn = false;
     }
 
-    public void loadCallsOut() {
-        making = Making.LOAD_CALLING;
+    public void markCostlyToLoad() {
         costlyToLoad = true;
-        wakeSleepers();
+    }
+
+    public void markLetIn() {
+        hasLetIn = true;
+    }
+
+    public void beginFinishing() {
+        making = Making.FINISHING;
     }
 
     public void endMaking() {
+        if (helpers != null) {
+            helpers.become(body == null ? TaskGroup.State.UNDONE : TaskGroup.State.RELEASED);
+            helpers = null;
+        }
+        if (makersTasks != null) {
+            makersTasks.become(TaskGroup.State.RELEASED);
+            makersTasks = null;
+        }
         maker = null;
         making = Making.NOTHING;
         wakeSleepers();
+    }
+
+    /** Whom a thread waits for that has no body to enter: the maker, or else the holder, who is to become that. */
+    public @Nullable ThreadSegment awaitedForBody() {
+        return maker != null || body != null ? maker : holder;
+    }
+
+    public void beginBodyWait(ThreadSegment segment) {
+        bodyWaiters = bodyWaiters == null ? new LinkedHashSet<>() : bodyWaiters;
+        bodyWaiters.add(segment);
+        segment.monitors.awaitedBody = this;
+    }
+
+    public void endBodyWait(ThreadSegment segment) {
+        segment.monitors.awaitedBody = null;
+        if (bodyWaiters != null && bodyWaiters.remove(segment) && bodyWaiters.isEmpty()) {
+            bodyWaiters = null;
+        }
     }
 
     // The threads in it
@@ -420,8 +488,8 @@ public final class ResidentObject extends Monitor {
         return history != null
                 && body != null
                 && busy != segment
-                && making != Making.LOADING
-                && making != Making.LOAD_CALLING;
+                && making != Making.CONSTRUCTING
+                && making != Making.LOADING;
     }
 
     public boolean maySave(Frame frame) {
@@ -491,6 +559,18 @@ public final class ResidentObject extends Monitor {
 
     public @Nullable ThreadSegment maker() {
         return maker;
+    }
+
+    public boolean hasLetIn() {
+        return hasLetIn;
+    }
+
+    public Set<ThreadSegment> bodyWaiters() {
+        return bodyWaiters == null ? Set.of() : bodyWaiters;
+    }
+
+    public boolean isDeletedInHold() {
+        return deletedInHold;
     }
 
     public boolean isCostlyToLoad() {

@@ -48,7 +48,7 @@ public final class TaskGroup {
     /** Null in the object's own process. */
     public final @Nullable Name remote;
 
-    /** A constructor is a hold that no task leaves, since it would then wait for the constructor's end. */
+    /** A maker's tasks are in no hold. No task leaves their group, since it would then wait for the maker's end. */
     private final boolean constructs;
 
     /** One Java thread's groups. */
@@ -83,7 +83,8 @@ public final class TaskGroup {
             }
             for (int i = 0; i < groups.size(); i++) {
                 TaskGroup group = groups.get(i);
-                if (group.remote == null && group.state != State.RELEASED && group.ref.equals(resident.ref)) {
+                boolean counts = group.constructs ? group.state == State.UNDONE : group.state != State.RELEASED;
+                if (group.remote == null && counts && group.ref.equals(resident.ref)) {
                     return group == frame.group;
                 }
             }
@@ -197,8 +198,14 @@ public final class TaskGroup {
                 for (ResidentObject resident = segment.monitors.held; resident != null; resident = resident.heldBelow) {
                     groups.add(of(resident));
                 }
-                if (joinsConstructor && segment.frame != null && segment.frame.resident.maker == segment) {
-                    groups.add(of(segment.frame.resident)); // a constructor is a hold that ends with the first save
+                ResidentObject here = segment.frame == null ? null : segment.frame.resident;
+                if (here != null && here.maker == segment && (joinsConstructor || here.holder == segment)) {
+                    here.helpers = here.helpers == null ? new TaskGroup(here.ref, null, true) : here.helpers;
+                    groups.add(here.helpers);
+                } else if (here != null && here.maker == segment) {
+                    here.makersTasks =
+                            here.makersTasks == null ? new TaskGroup(here.ref, null, true) : here.makersTasks;
+                    groups.add(here.makersTasks);
                 }
             }
         }
@@ -208,7 +215,7 @@ public final class TaskGroup {
     /** Under the lock. */
     public static TaskGroup of(ResidentObject resident) {
         if (resident.tasks == null) {
-            resident.tasks = new TaskGroup(resident.ref, null, resident.maker != null);
+            resident.tasks = new TaskGroup(resident.ref, null, false);
         }
         return resident.tasks;
     }
@@ -222,6 +229,16 @@ public final class TaskGroup {
     public static @Nullable TaskGroup joinedIn(ResidentObject resident) {
         TaskGroup group = resident.tasks;
         return group != null && current().contains(group) ? group : null;
+    }
+
+    /** Whether the calling thread is a task of the object's maker, and none of its helpers. */
+    public static boolean isMakersTask(ResidentObject resident) {
+        return resident.makersTasks != null && current().contains(resident.makersTasks);
+    }
+
+    /** Whether the calling thread is a task of the object's maker that may hold parts of the body. */
+    public static boolean helpsToMake(ResidentObject resident) {
+        return resident.helpers != null && current().contains(resident.helpers);
     }
 
     /** Comes before the calling thread uses the object. */

@@ -52,6 +52,17 @@ public final class ThreadSegments {
         return VirtualThreads.gateOf(thread) instanceof ThreadSegment segment ? segment : ORDINARY.get(thread);
     }
 
+    /** The calling thread begins to wait for that one's end, with no limit; or with null, has done so. Takes the lock. */
+    public static void joining(@Nullable ThreadId thread) {
+        ThreadSegment joiner = of(Thread.currentThread());
+        if (joiner != null) {
+            try (var _ = joiner.loop().lock()) {
+                joiner.monitors.joined = thread;
+                joiner.monitors.startClock(joiner.loop().nanoTime());
+            }
+        }
+    }
+
     /** One of the application's own threads has become a logical thread. Needs no lock. */
     public static void attached(Thread thread, ThreadSegment segment) {
         ORDINARY.put(thread, segment);

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,15 +119,13 @@ public final class ThreadQueries {
 
     private void queues(Answer answer) {
         Consumer<ThreadSegment> visit = segment -> {
-            ResidentObject resident = segment.monitors.awaited();
-            if (resident != null
-                    && state(segment) == ThreadState.BLOCKED
-                    && resident.holder() != null
-                    && resident.holder().death() == null) {
+            ResidentObject resident = awaitedBy(segment);
+            ThreadSegment ahead = resident == null ? null : aheadOf(segment, resident);
+            if (resident != null && state(segment) == ThreadState.BLOCKED && ahead != null && ahead.death() == null) {
                 answer.add(new Queued(
                         segment.id,
                         resident.ref.toString(),
-                        resident.holder().id,
+                        ahead.id,
                         segment.monitors.awaitingSinceNanos(),
                         awaitedMillis(segment)));
             }
@@ -141,7 +140,7 @@ public final class ThreadQueries {
         PriorityQueue<Rank> best = new PriorityQueue<>(order);
         Set<ResidentObject> kept = new HashSet<>();
         Consumer<ResidentObject> consider = resident -> {
-            Rank rank = new Rank(resident, isHeldByDead(resident), resident.queueLength(), resident.waiterCount());
+            Rank rank = new Rank(resident, isHeldByDead(resident), queueLength(resident), resident.waiterCount());
             if ((best.size() < query.limit() || (!best.isEmpty() && order.compare(rank, best.element()) > 0))
                     && isNamed(resident, query.object())
                     && kept.add(resident)) {
@@ -155,12 +154,13 @@ public final class ThreadQueries {
             for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
                 consider.accept(resident);
             }
-            if (segment.monitors.awaited() != null) {
-                consider.accept(segment.monitors.awaited());
+            ResidentObject awaited = awaitedBy(segment);
+            if (awaited != null) {
+                consider.accept(awaited);
             }
         };
         Consumer<Rank> report = rank -> {
-            if (rank.resident().holder() != null || rank.resident().hasWaiters()) {
+            if (holderOrMaker(rank.resident()) != null || rank.resident().hasWaiters()) {
                 answer.add(lockState(rank.resident()));
             }
         };
@@ -168,21 +168,44 @@ public final class ThreadQueries {
     }
 
     private static LockState lockState(ResidentObject resident) {
-        ThreadSegment first = resident.firstQueued();
+        ThreadSegment holder = holderOrMaker(resident);
+        List<ThreadSegment> queue = Stream.concat(
+                        resident.queued(LockState.NAMED).stream(), resident.bodyWaiters().stream())
+                .limit(LockState.NAMED)
+                .toList();
         return new LockState(
                 resident.ref.toString(),
-                resident.holder() == null ? null : resident.holder().id,
+                holder == null ? null : holder.id,
                 isHeldByDead(resident),
-                resident.queueLength(),
-                first == null ? 0 : awaitedMillis(first),
-                ids(resident.queued(LockState.NAMED)),
+                queueLength(resident),
+                queue.isEmpty() ? 0 : awaitedMillis(queue.getFirst()),
+                ids(queue),
                 resident.waiterCount(),
                 ids(resident.waiters(LockState.NAMED)));
     }
 
+    /** The object whose monitor or body the segment waits for. */
+    private static @Nullable ResidentObject awaitedBy(ThreadSegment segment) {
+        return segment.monitors.awaited() != null ? segment.monitors.awaited() : segment.monitors.awaitedBody();
+    }
+
+    private static @Nullable ThreadSegment aheadOf(ThreadSegment segment, ResidentObject awaited) {
+        return segment.monitors.awaitedBody() == awaited ? awaited.awaitedForBody() : awaited.holder();
+    }
+
+    /** A maker keeps threads out as a holder does. */
+    private static @Nullable ThreadSegment holderOrMaker(ResidentObject resident) {
+        return resident.holder() != null ? resident.holder() : resident.maker();
+    }
+
+    private static int queueLength(ResidentObject resident) {
+        return resident.queueLength() + resident.bodyWaiters().size();
+    }
+
     private static Presence presence(ThreadSegment segment, boolean withStack) {
         Death death = segment.death();
-        ResidentObject awaited = segment.monitors.awaited();
+        ResidentObject awaited = awaitedBy(segment);
+        ThreadSegment ahead = awaited == null ? null : aheadOf(segment, awaited);
         ResidentObject current = awaited != null || segment.frame() == null ? awaited : segment.frame().resident;
         List<String> holds = new ArrayList<>();
         for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
@@ -204,10 +227,7 @@ public final class ThreadQueries {
                 state(segment),
                 death == null ? "" : death.reason,
                 current == null ? "" : current.ref.toString(),
-                awaited == null
-                        ? null
-                        : new Presence.Awaited(
-                                awaited.holder() == null ? null : awaited.holder().id, awaitedMillis(segment)),
+                awaited == null ? null : new Presence.Awaited(ahead == null ? null : ahead.id, awaitedMillis(segment)),
                 holds,
                 List.copyOf(others),
                 withStack ? StackSections.of(segment) : List.of());
@@ -228,7 +248,7 @@ public final class ThreadQueries {
             return ThreadState.DEAD;
         } else if (!segment.hasHead() || segment.thread() == null) {
             return ThreadState.CALLING;
-        } else if (segment.monitors.awaited() != null) {
+        } else if (awaitedBy(segment) != null) {
             return segment.monitors.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
         }
         return switch (segment.thread().getState()) {
@@ -248,7 +268,8 @@ public final class ThreadQueries {
                 return true;
             }
         }
-        return segment.monitors.awaited() != null && isNamed(segment.monitors.awaited(), text);
+        ResidentObject awaited = awaitedBy(segment);
+        return awaited != null && isNamed(awaited, text);
     }
 
     private static boolean isNamed(ResidentObject resident, String text) {

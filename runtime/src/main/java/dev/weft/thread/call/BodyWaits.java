@@ -1,0 +1,154 @@
+package dev.weft.thread.call;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.head.Outcall;
+import dev.weft.thread.message.Message.Probe;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that wait for another to make a body. The application has not asked for such a wait, so it must not become a
+ * deadlock. Each waiter sends probes, which go from a thread to the one that it waits for: a maker, a holder, or a thread
+ * that it joins.
+ *
+ * <p>A probe sees each wait at another time, so its return proves nothing. It sends a second. If that passes the very same
+ * waits, they all held at once between the two, and the waiter is let in. Guarded by the loop lock.
+ */
+public final class BodyWaits {
+    /** A probe that has run into a cycle of other threads ends here. */
+    private static final int MOST_STEPS = 256;
+
+    private static final long FIRST_PAUSE_NANOS = 2 * Limits.MILLI;
+    private static final long LONGEST_PAUSE_NANOS = 500 * Limits.MILLI;
+
+    /** One segment's wait for one other. */
+    private final class Wait {
+        final ThreadSegment segment;
+        final ThreadSegment awaited;
+        final boolean isItsTask;
+        long pauseNanos = FIRST_PAUSE_NANOS;
+        Loop.@Nullable Timer timer;
+        boolean closesCycle;
+
+        Wait(ThreadSegment segment, ThreadSegment awaited, boolean isItsTask) {
+            this.isItsTask = isItsTask;
+            this.segment = segment;
+            this.awaited = awaited;
+        }
+
+        void probe() {
+            timer = local.loop.schedule(pauseNanos, this::probe);
+            pauseNanos = Math.min(4 * pauseNanos, LONGEST_PAUSE_NANOS);
+            if (isItsTask && waitsInApplication(awaited)) {
+                letIn();
+            } else {
+                send(0);
+            }
+        }
+
+        void send(long expected) {
+            follow(new Probe(segment.id, awaited.id, 0, pass(1, segment), expected));
+        }
+
+        void cameBack(Probe probe, long path) {
+            if (probe.expected() == 0) {
+                send(path);
+            } else if (probe.expected() == path) {
+                letIn();
+            }
+        }
+
+        private void letIn() {
+            closesCycle = true;
+            segment.wake();
+        }
+    }
+
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final Map<ThreadSegment, Wait> waits = new HashMap<>();
+
+    public BodyWaits(LocalMember local, ThreadSegments segments) {
+        this.local = local;
+        this.segments = segments;
+    }
+
+    /** The segment waits for the object's body, until {@link #end}. Returns whether it would wait for ever. */
+    boolean closesCycle(ThreadSegment segment, ResidentObject resident) {
+        ThreadSegment awaited = Objects.requireNonNull(resident.awaitedForBody());
+        Wait wait = waits.get(segment);
+        if (wait == null || wait.awaited != awaited) {
+            end(segment);
+            wait = new Wait(segment, awaited, TaskGroup.isMakersTask(resident));
+            waits.put(segment, wait);
+            resident.beginBodyWait(segment);
+            segment.monitors.startClock(local.loop.nanoTime());
+            wait.probe();
+        }
+        return wait.closesCycle;
+    }
+
+    /** Does nothing if the segment is not waiting. */
+    void end(ThreadSegment segment) {
+        ResidentObject resident = segment.monitors.awaitedBody();
+        if (resident != null) {
+            resident.endBodyWait(segment);
+            Objects.requireNonNull(Objects.requireNonNull(waits.remove(segment)).timer)
+                    .cancel();
+        }
+    }
+
+    /** Takes the probe as far as it can go on this member. */
+    public void follow(Probe probe) {
+        ThreadId thread = probe.thread();
+        long path = probe.path();
+        for (int steps = probe.steps(); thread != null && steps < MOST_STEPS; steps++) {
+            ThreadSegment segment = segments.get(thread);
+            if (segment != null && segment.death() != null) {
+                return;
+            }
+            if (segment == null || !segment.hasHead()) {
+                Outcall call = segment == null ? null : segment.calls.outcall();
+                long next = call == null ? thread.origin() : call.target;
+                if (next != local.self && !local.isGone(next)) {
+                    local.send(next, new Probe(probe.waiter(), thread, steps + 1, path, probe.expected()));
+                }
+                return;
+            }
+            path = pass(path, segment);
+            if (thread.equals(probe.waiter())) {
+                Wait wait = waits.get(segment);
+                if (wait != null) {
+                    wait.cameBack(probe, path);
+                }
+                return;
+            }
+            thread = segment.monitors.blocker();
+        }
+    }
+
+    /** For a future, a latch or a Java thread, which no probe can follow. A sleep has no blocker. */
+    private static boolean waitsInApplication(ThreadSegment segment) {
+        Thread thread = segment.thread();
+        return thread != null
+                && !segment.isBlocked()
+                && segment.monitors.blocker() == null
+                && (thread.getState() == Thread.State.WAITING || LockSupport.getBlocker(thread) != null);
+    }
+
+    /** Adds the segment's present wait to a path. Never 0. */
+    private static long pass(long path, ThreadSegment segment) {
+        long mixed = (path * 31 + segment.id.hashCode()) * 0x9E3779B97F4A7C15L + segment.monitors.awaitingSinceNanos();
+        return mixed == 0 ? 1 : mixed;
+    }
+}

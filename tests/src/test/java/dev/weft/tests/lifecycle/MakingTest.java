@@ -1,0 +1,535 @@
+package dev.weft.tests.lifecycle;
+
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.OnLoad;
+import dev.weft.OnTimer;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Timers;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The rules between an object's maker, its holder and its deleter. */
+@OnCluster(nodes = 3, minutes = 1)
+class MakingTest {
+    private static final Duration LIMIT = Duration.ofSeconds(20);
+
+    /** How long a thread is watched, which must not get on. */
+    private static final Duration A_WHILE = Duration.ofMillis(300);
+
+    private static <T> T fresh(Class<T> type) {
+        return Weft.get(type, UUID.randomUUID().toString());
+    }
+
+    /** A counter by which an object's code and its test take turns. */
+    static Box gate(Object object) {
+        return Weft.get(Box.class, "gate of " + Weft.keyOf(object));
+    }
+
+    private static <T> T inTime(Callable<T> code) throws Exception {
+        return Weft.start(code).join(LIMIT);
+    }
+
+    private static void isHeldUp(LogicalThread<?> thread) {
+        assertThatThrownBy(() -> thread.join(A_WHILE)).isInstanceOf(TimeoutException.class);
+    }
+
+    /** An undoing makes an object with a cache load afresh. */
+    abstract static class Reloadable {
+        transient boolean cached = true;
+
+        @Nullable
+        Object spoiler;
+
+        synchronized void spoil() {
+            spoiler = Thread.currentThread();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    private static void unload(Reloadable object) {
+        assertThatThrownBy(object::spoil).isInstanceOf(RefusedError.class);
+    }
+
+    // Hooks
+
+    @Shared
+    static class Counting extends Reloadable {
+        int loads;
+        final Queue<Integer> byTask = new ConcurrentLinkedQueue<>();
+
+        @OnLoad
+        void count() {
+            loads++;
+            CompletableFuture.runAsync(() -> byTask.add(loads)).join();
+        }
+
+        synchronized String show() {
+            return loads + " " + byTask.size();
+        }
+    }
+
+    @Shared
+    static class Outbox extends Reloadable {
+        final List<Integer> owed = new ArrayList<>();
+
+        @OnLoad
+        synchronized void deliver() {
+            for (int amount : owed) {
+                gate(this).add(amount);
+            }
+            owed.clear();
+        }
+
+        synchronized void owe(int amount) {
+            owed.add(amount);
+        }
+
+        synchronized int pending() {
+            return owed.size();
+        }
+    }
+
+    /** threads/05 */
+    @Test
+    void whatAHookWritesIsSaved() {
+        Counting counting = fresh(Counting.class);
+        Outbox outbox = fresh(Outbox.class);
+        outbox.owe(10);
+        for (int loads = 1; loads < 4; loads++) {
+            assertThat(counting.show()).isEqualTo(loads + " " + loads);
+            unload(counting);
+            unload(outbox);
+            assertThat(outbox.pending()).isZero();
+        }
+        assertThat(gate(outbox).count()).isEqualTo(10);
+    }
+
+    /** Its hook stops halfway, once the test has asked for that. */
+    @Shared
+    static class Catalog extends Reloadable {
+        transient int price;
+
+        @OnLoad
+        void index() throws InterruptedException {
+            if (gate(this).count() == 1) {
+                gate(this).add(1);
+                gate(this).awaitCount(3);
+            }
+            price = 300;
+        }
+
+        synchronized int price() {
+            return price;
+        }
+    }
+
+    @Shared
+    static class Order extends Reloadable {
+        transient int total;
+
+        @OnLoad
+        void price() {
+            total = 2 * Weft.get(Catalog.class, Weft.keyOf(this)).price();
+        }
+
+        int total() {
+            return total;
+        }
+    }
+
+    /** threads/13 */
+    @Test
+    void aHookWaitsForAnotherThatDoesNotWaitForIt() throws Exception {
+        Order order = fresh(Order.class);
+        Catalog catalog = Weft.get(Catalog.class, Weft.keyOf(order));
+        unload(order);
+        unload(catalog);
+        gate(catalog).add(1);
+        LogicalThread<Integer> price = Weft.start(catalog::price);
+        gate(catalog).awaitCount(2);
+        LogicalThread<Integer> total = Weft.start(order::total);
+        isHeldUp(total);
+        gate(catalog).add(1);
+        assertThat(List.of(price.join(LIMIT), total.join(LIMIT))).containsExactly(300, 600);
+    }
+
+    /** Each of a ring calls the next from its hook, once all their hooks have begun. */
+    @Shared
+    static class Link extends Reloadable {
+        @Nullable
+        Link next;
+
+        int visits;
+
+        @OnLoad
+        void visitNext() throws InterruptedException {
+            if (next != null) {
+                Box all = Weft.get(Box.class, "ring");
+                all.add(1);
+                all.awaitCount(3);
+                next.visit();
+            }
+        }
+
+        void link(Link to) {
+            next = to;
+        }
+
+        synchronized int visit() {
+            return ++visits;
+        }
+    }
+
+    @Test
+    void hooksThatWaitForEachOtherAreLetInAndTheirWritesAreSaved() throws Exception {
+        List<Link> ring = List.of(fresh(Link.class), fresh(Link.class), fresh(Link.class));
+        IntStream.range(0, 3).forEach(i -> ring.get(i).link(ring.get((i + 1) % 3)));
+        ring.forEach(MakingTest::unload);
+        for (var thread : ring.stream().map(link -> Weft.start(link::node)).toList()) {
+            thread.join(LIMIT);
+        }
+        unload(ring.get(0));
+        assertThat(ring.get(0).visit()).isEqualTo(2);
+    }
+
+    // Makers and holders of other objects
+
+    /** Its constructor and its hook say that they have begun, and then need the depot's monitor. */
+    @Shared
+    static class Truck extends Reloadable {
+        int cargo = 7;
+
+        @OnLoad
+        void register() {
+            gate(this).add(1);
+            depotOf(this).add(1);
+        }
+
+        int add(int more) {
+            return cargo += more;
+        }
+    }
+
+    private static Box depotOf(Truck truck) {
+        return Weft.get(Box.class, "depot of " + Weft.keyOf(truck));
+    }
+
+    /** threads/09 */
+    @Test
+    void aHolderThatTheMakerWaitsForIsLetIn() throws Exception {
+        for (boolean joins : List.of(false, true)) {
+            Truck truck = fresh(Truck.class);
+            for (int round = 1; round <= 2; round++) {
+                int made = round;
+                LogicalThread<Integer> maker = inTime(() -> {
+                    synchronized (depotOf(truck)) {
+                        LogicalThread<Integer> first = Weft.start(() -> truck.add(0));
+                        gate(truck).awaitCount(made);
+                        int cargo = joins ? Weft.start(() -> truck.add(1)).join() : truck.add(1);
+                        assertThat(cargo).isEqualTo(7 + made);
+                        return first;
+                    }
+                });
+                assertThat(maker.join(LIMIT)).isEqualTo(7 + made);
+                unload(truck);
+            }
+        }
+    }
+
+    @Shared
+    static class Fleet {
+        final List<Van> vans = new ArrayList<>();
+
+        synchronized void add(Van van) {
+            van.number(vans.size() + 1);
+            vans.add(van);
+        }
+
+        synchronized int size() {
+            return vans.size();
+        }
+    }
+
+    @Shared
+    static class Van {
+        int number;
+
+        Van() throws InterruptedException {
+            Weft.get(Fleet.class, Weft.keyOf(this)).add(this);
+            if (Weft.keyOf(this).equals("faulty")) {
+                throw new IllegalStateException("no wheels");
+            }
+            if (gate(this).add(1) == 1) {
+                Thread.sleep(Long.MAX_VALUE);
+            }
+        }
+
+        synchronized void number(int given) {
+            number = given;
+        }
+
+        synchronized int number() {
+            return number;
+        }
+    }
+
+    static void useVan() {
+        Weft.get(Van.class, "van").number();
+    }
+
+    /** threads/11 */
+    @Test
+    void aConstructorDoesNotRunAgainOnceAnotherObjectHasWrittenToItsObject() throws Exception {
+        Van van = Weft.get(Van.class, "van");
+        Faults.spawn("first-user", MakingTest.class, "useVan");
+        gate(van).awaitCount(1);
+        Faults.killClient("first-user");
+        int number = retrying(van::number);
+        assertThat(number).isEqualTo(1);
+        assertThat(Weft.get(Fleet.class, "van").size()).isEqualTo(1);
+
+        assertThatThrownBy(Weft.get(Van.class, "faulty")::number).hasMessage("no wheels");
+        assertThat(Weft.exists(Van.class, "faulty")).isFalse();
+    }
+
+    // Deleters
+
+    @Shared
+    static class Cart {
+        final Timers timers = new Timers();
+        final Queue<String> lines = new ConcurrentLinkedQueue<>();
+        String note = "";
+
+        @Nullable
+        Object spoiler;
+
+        synchronized String add(String line) {
+            lines.add(line);
+            return show();
+        }
+
+        void put(String line) {
+            lines.add(line);
+        }
+
+        String show() {
+            return lines + note;
+        }
+
+        synchronized void spoil() {
+            spoiler = Thread.currentThread();
+        }
+
+        synchronized String renew(String line) {
+            delete(this);
+            Cart next = Weft.get(getClass(), Weft.keyOf(this));
+            next.note = "!";
+            return next.add(line) + next.note;
+        }
+
+        synchronized void expire() {
+            timers.set("renewed", Duration.ZERO);
+        }
+
+        @OnTimer
+        void expired(String name) {
+            renew(name);
+            gate(this).add(1);
+        }
+    }
+
+    /** Its constructor takes its monitor. */
+    @Shared
+    static class LockingCart extends Cart {
+        LockingCart() {
+            clear();
+        }
+
+        final synchronized void clear() {
+            lines.clear();
+        }
+    }
+
+    static boolean delete(Cart cart) {
+        return Weft.delete(cart.getClass(), Weft.keyOf(cart));
+    }
+
+    private static boolean exists(Cart cart) {
+        return Weft.exists(cart.getClass(), Weft.keyOf(cart));
+    }
+
+    private static Cart filled(Class<? extends Cart> type) {
+        Cart cart = fresh(type);
+        cart.add("old");
+        return cart;
+    }
+
+    /** threads/06 */
+    @Test
+    void aMethodThatHasDeletedItsObjectReachesTheNewOne() throws Exception {
+        Cart cart = filled(Cart.class);
+        assertThat(cart.renew("new")).isEqualTo("[new]!!");
+        assertThat(cart.show()).isEqualTo("[new]!");
+        cart.expire();
+        gate(cart).awaitCount(1);
+        assertThat(cart.add("last")).isEqualTo("[renewed, last]!");
+    }
+
+    static void deleteAndHang() throws InterruptedException {
+        Cart emptied = Weft.get(Cart.class, "emptied");
+        Cart refilled = Weft.get(LockingCart.class, "refilled");
+        synchronized (emptied) {
+            synchronized (refilled) {
+                delete(emptied);
+                delete(refilled);
+                refilled.add("new");
+                gate(emptied).add(1);
+                Thread.sleep(Long.MAX_VALUE);
+            }
+        }
+    }
+
+    /** threads/07, history/09 */
+    @Test
+    void aDeleteIsUndoneWithItsHold() throws Exception {
+        Cart emptied = Weft.get(Cart.class, "emptied");
+        Cart refilled = Weft.get(LockingCart.class, "refilled");
+        emptied.add("old");
+        refilled.add("old");
+        Faults.spawn("deleter", MakingTest.class, "deleteAndHang");
+        gate(emptied).awaitCount(1);
+        assertThat(exists(emptied)).isFalse();
+        assertThat(refilled.show()).isEqualTo("[new]");
+        Faults.killClient("deleter");
+        assertThat(retrying(() -> emptied.add("a") + refilled.add("b"))).isEqualTo("[old, a][old, b]");
+
+        assertThatThrownBy(() -> {
+                    synchronized (refilled) {
+                        delete(refilled);
+                        refilled.spoil();
+                    }
+                })
+                .isInstanceOf(RefusedError.class);
+        assertThat(refilled.show()).isEqualTo("[old, b]");
+    }
+
+    @Test
+    void aDeleteIsSavedWithItsHold() throws Exception {
+        Cart cart = filled(Cart.class);
+        synchronized (cart) {
+            assertThat(List.of(delete(cart), exists(cart), delete(cart))).containsExactly(true, false, false);
+            assertThat(Weft.keys(Cart.class)).doesNotContain(Weft.keyOf(cart));
+            cart.add("new");
+            assertThat(List.of(exists(cart), delete(cart))).containsExactly(true, true);
+        }
+        assertThat(exists(cart)).isFalse();
+
+        cart.add("old");
+        inTime(() -> {
+            synchronized (cart) {
+                delete(cart);
+                IntStream.range(0, 50).parallel().forEach(_ -> cart.put("x"));
+                return null;
+            }
+        });
+        assertThat(cart.lines.size()).isEqualTo(50);
+    }
+
+    @Test
+    void aCallWithoutTheMonitorGoesOnBesideADeletingHoldAndItsWriteStays() throws Exception {
+        for (boolean writes : List.of(false, true)) {
+            Cart cart = filled(Cart.class);
+            LogicalThread<String> other = Weft.start(() -> {
+                gate(cart).awaitCount(1);
+                if (writes) {
+                    cart.put("other");
+                }
+                return cart.show();
+            });
+            assertThatThrownBy(() -> {
+                        synchronized (cart) {
+                            delete(cart);
+                            gate(cart).add(1);
+                            assertThat(other.join(LIMIT)).isEqualTo(writes ? "[other]" : "[]");
+                            cart.spoil();
+                        }
+                    })
+                    .isInstanceOf(RefusedError.class);
+            assertThat(cart.show()).isEqualTo(writes ? "[other]" : "[old]");
+        }
+    }
+
+    /** threads/02 */
+    @Test
+    void theHolderThatHasDeletedAnObjectMakesItAnew() throws Exception {
+        Cart cart = filled(LockingCart.class);
+        List<LogicalThread<String>> others = List.of(
+                Weft.start(() -> gate(cart).awaitCount(1) + cart.add("other")),
+                Weft.start(() -> gate(cart).awaitCount(1) + cart.show()));
+        inTime(() -> {
+            synchronized (cart) {
+                delete(cart);
+                gate(cart).add(1);
+                others.forEach(MakingTest::isHeldUp);
+                return cart.add("holder");
+            }
+        });
+        assertThat(others.get(0).join(LIMIT)).isEqualTo("1[holder, other]");
+        assertThat(others.get(1).join(LIMIT)).startsWith("1[holder");
+    }
+
+    /** history/07 */
+    @Test
+    void deletesAmongManyCallersEnd() throws Exception {
+        Cart cart = filled(LockingCart.class);
+        AtomicBoolean over = new AtomicBoolean();
+        List<LogicalThread<Object>> callers = IntStream.range(0, 24)
+                .mapToObj(i -> Weft.start(() -> {
+                    while (!over.get()) {
+                        if (i % 2 == 0) {
+                            assertThat(cart.add("x")).contains("x");
+                        } else {
+                            synchronized (cart) {
+                                assertThat(cart.add("x")).isEqualTo(cart.show());
+                            }
+                        }
+                        Thread.sleep(i % 3);
+                    }
+                    return null;
+                }))
+                .toList();
+        try {
+            for (int i = 0; i < 100; i++) {
+                inTime(() -> delete(cart));
+            }
+        } finally {
+            over.set(true);
+        }
+        for (LogicalThread<Object> caller : callers) {
+            caller.join(LIMIT);
+        }
+    }
+}

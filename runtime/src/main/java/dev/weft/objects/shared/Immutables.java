@@ -59,7 +59,7 @@ public final class Immutables {
         @Override
         protected Boolean computeValue(Class<?> type) {
             return isJdkValue(type.getName())
-                    || Loggers.isLogger(type)
+                    || (Loggers.isLogger(type) && !Loggers.isCopied(type))
                     || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isAssignableFrom(type));
         }
     };

@@ -38,7 +38,7 @@ public final class ConstructorAnalysis {
 
     private static final List<String> JDK_FILLS = List.of("fill", "setAll", "addAll");
     private static final List<String> LOGS = List.of("trace", "debug", "info", "warn", "error");
-    private static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
+    static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
 
     private final Class<?> type;
     private final List<MethodModel> methods;

@@ -8,8 +8,14 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +34,9 @@ public record HashUse(
         boolean keepsIdentityHashes,
         @Nullable String cache) {
     static final Pattern HASH_NAME = Pattern.compile("hash|Hash(?!Map|Set|table)");
+
+    private static final int HELPER_DEPTH = 2;
+    private static final Set<Opcode> ZERO_TESTS = Set.of(Opcode.IFEQ, Opcode.IFNE, Opcode.IFNULL, Opcode.IFNONNULL);
 
     private static final ClassValue<HashUse> USES = new ClassValue<>() {
         @Override
@@ -80,6 +89,38 @@ public record HashUse(
                 cache);
     }
 
+    /** Whether it has a number worked out by another class's method that asks for a hash, as a table may for a key's place. */
+    public static boolean hashesThroughHelper(Class<?> type) {
+        return ClassFiles.chain(type).stream()
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> !isHashCode(method))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && asksForHash(call, type.getClassLoader(), HELPER_DEPTH));
+    }
+
+    private static boolean asksForHash(InvokeInstruction call, ClassLoader loader, int depth) {
+        MethodTypeDesc signature = call.typeSymbol();
+        if (!List.of(ConstantDescs.CD_int, ConstantDescs.CD_long).contains(signature.returnType())) {
+            return false;
+        }
+        if (HASH_NAME.matcher(call.name().stringValue()).find()) {
+            return !isSwitchOnText(call);
+        }
+        String owner = call.owner().asInternalName();
+        boolean takesObject = !signature.parameterList().stream().allMatch(ClassDesc::isPrimitive);
+        return Stream.ofNullable(
+                        depth > 0 && takesObject && !owner.startsWith("java/")
+                                ? ClassFiles.maybeOf(owner, loader)
+                                : null)
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> method.methodName().equalsString(call.name().stringValue())
+                        && method.methodTypeSymbol().equals(signature))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .anyMatch(
+                        element -> element instanceof InvokeInstruction inner && asksForHash(inner, loader, depth - 1));
+    }
+
     private static boolean isSwitchOnText(InvokeInstruction call) {
         return call.owner().name().equalsString("java/lang/String");
     }
@@ -98,7 +139,7 @@ public record HashUse(
                 .toList();
     }
 
-    /** The one field that {@code hashCode} assigns, if all other code only clears it. */
+    /** The one field that {@code hashCode} assigns, if it does so on finding it zero, and all other code only clears it. */
     private static @Nullable String maybeCache(List<MethodModel> methods) {
         List<String> fields = methods.stream()
                 .filter(HashUse::isHashCode)
@@ -117,6 +158,42 @@ public record HashUse(
                 }
             }
         }
-        return fields.getFirst();
+        boolean tested = methods.stream()
+                .filter(HashUse::isHashCode)
+                .anyMatch(method -> testsForZero(ClassFiles.code(method), fields.getFirst()));
+        return tested && !callsAnAssignment(methods) ? fields.getFirst() : null;
+    }
+
+    static boolean testsForZero(List<CodeElement> code, String field) {
+        boolean inHand = false;
+        for (CodeElement element : code) {
+            Opcode opcode = element instanceof Instruction step ? step.opcode() : Opcode.NOP;
+            if (inHand && ZERO_TESTS.contains(opcode)) {
+                return true;
+            }
+            boolean onlyMoves = element instanceof LoadInstruction
+                    || element instanceof StoreInstruction
+                    || Set.of(Opcode.DUP, Opcode.NOP, Opcode.LCONST_0, Opcode.LCMP)
+                            .contains(opcode);
+            inHand = (element instanceof FieldInstruction access
+                            && opcode == Opcode.GETFIELD
+                            && access.name().equalsString(field))
+                    || (inHand && onlyMoves);
+        }
+        return false;
+    }
+
+    /** Whether {@code hashCode} calls a method of its class that returns nothing and assigns a field, as one that sets a flag. */
+    private static boolean callsAnAssignment(List<MethodModel> methods) {
+        return methods.stream()
+                .filter(HashUse::isHashCode)
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .anyMatch(element -> element instanceof InvokeInstruction call
+                        && call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
+                        && methods.stream()
+                                .anyMatch(method -> !ClassFiles.isConstructor(method)
+                                        && method.methodName()
+                                                .equalsString(call.name().stringValue())
+                                        && !assigned(method).isEmpty()));
     }
 }

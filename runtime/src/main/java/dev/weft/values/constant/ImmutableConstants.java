@@ -140,7 +140,7 @@ final class ImmutableConstants {
     }
 
     /** Passes over the saved contents. */
-    private static final class Reading extends TypeCodec {
+    static final class Reading extends TypeCodec {
         private final Object constant;
 
         Reading(TypeLayout saved, Object constant) {

@@ -20,7 +20,7 @@ public final class NamedConstants implements ConstantFinder {
         GraphCodec contents = new GraphCodec(codecs, sentinels);
         immutables = new ImmutableConstants(classes, codecs, contents);
         compared = new ComparedConstants(
-                classes, codecs, contents, (value, plain) -> codecOf(value, plain, null) != plain);
+                classes, codecs, contents, (value, plain) -> fixedCodecOf(value, plain, null) != plain);
         codecs.addReader(sentinels::maybeReading);
         codecs.addReader(immutables::maybeReading);
         codecs.addReader(compared::maybeReading);
@@ -33,6 +33,11 @@ public final class NamedConstants implements ConstantFinder {
 
     @Override
     public TypeCodec codecOf(Object value, ObjectCodec plain, @Nullable GraphNode holder) {
+        TypeCodec codec = fixedCodecOf(value, plain, holder);
+        return codec != plain ? codec : sentinels.codecOfCaching(value, plain);
+    }
+
+    private TypeCodec fixedCodecOf(Object value, ObjectCodec plain, @Nullable GraphNode holder) {
         TypeCodec codec = sentinels.codecOf(value, plain, holder);
         return codec != plain ? codec : immutables.codecOf(value, plain);
     }

@@ -1,5 +1,7 @@
 package dev.weft.values.constant;
 
+import dev.weft.model.Ref;
+import dev.weft.values.bytecode.ConstantOrigins;
 import dev.weft.values.bytecode.IdentityComparisons;
 import dev.weft.values.codec.FunctionCodec;
 import dev.weft.values.codec.GraphNode;
@@ -7,26 +9,34 @@ import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.ConstantFinder;
+import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.identity.Constants;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.object.ObjectCodec;
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
-import dev.weft.values.reflect.JdkAccess;
+import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sentinels such as {@code static final Object NONE = new Object()}. Code compares them with {@code ==}, which a copy
  * would fail, so they travel as the name of their field. Only an object with no state to lose is treated so. Its field
  * is looked for in its own class, in the class that holds it, and in the woven class that has announced it.
+ *
+ * <p>One whose fields may differ by process, as a host's name does, is written in full, with its field's name and a hash of its
+ * contents as the origin. It is read as the constant where that has the same contents, and as a copy elsewhere.
  */
 final class Sentinels implements ConstantFinder {
     private static final String NAME = "=";
+    private static final String IN_FULL = "=? ";
 
     /** A field may hold a sentinel inside a collection or two. */
     private static final int HOLDER_DISTANCE = 4;
@@ -43,7 +53,7 @@ final class Sentinels implements ConstantFinder {
                 for (Field field : level.getDeclaredFields()) {
                     Object value = maybeSentinel(field);
                     if (value != null) {
-                        constants.putIfAbsent(value, codec(field));
+                        constants.putIfAbsent(value, codec(field, value));
                     }
                 }
             }
@@ -51,14 +61,57 @@ final class Sentinels implements ConstantFinder {
         }
     };
 
+    /** Each class's constants of that very class that have caches, and nothing else that can change. */
+    private final ClassValue<IdentityHashMap<Object, TypeCodec>> caching = new ClassValue<>() {
+        @Override
+        protected IdentityHashMap<Object, TypeCodec> computeValue(Class<?> type) {
+            IdentityHashMap<Object, TypeCodec> constants = new IdentityHashMap<>();
+            for (Field field : type.getDeclaredFields()) {
+                Object value = maybeValue(field);
+                if (value != null
+                        && value.getClass() == type
+                        && IdentityComparisons.isSurelyCompared(type, field.getName())
+                        && ConstantOrigins.isLiteral(field)
+                        && ConstantOrigins.onlyCaches(type)) {
+                    constants.putIfAbsent(value, byName(field, Bytes.NONE));
+                }
+            }
+            return constants;
+        }
+    };
+
+    /** Writes a sentinel's contents, and so names nothing. */
+    private final GraphCodec contents;
+
     Sentinels(AppClasses classes, CodecRegistry codecs) {
         this.classes = classes;
         this.codecs = codecs;
+        this.contents = new GraphCodec(codecs, new ConstantFinder() {
+            @Override
+            public @Nullable TypeCodec maybeCompared(Object value, boolean mayRefuse) {
+                return Sentinels.this.maybeCompared(value, mayRefuse);
+            }
+
+            @Override
+            public TypeCodec codecOf(Object value, ObjectCodec plain, @Nullable GraphNode holder) {
+                return plain;
+            }
+        });
     }
 
+    /** In a constant's contents a Pattern is a plain value. Saved states have hashes of those bytes. */
     @Override
     public @Nullable TypeCodec maybeCompared(Object value, boolean mayRefuse) {
-        return null;
+        return value instanceof Pattern
+                ? codecs.todays(new TypeLayout(TypeLayout.Form.VALUE, Pattern.class.getName()))
+                : null;
+    }
+
+    /** For a library's constant that it compares with {@code ==}, such as an empty value that caches its text; else {@code plain}. */
+    TypeCodec codecOfCaching(Object value, ObjectCodec plain) {
+        return Constants.maybeOwner(value) == plain.type()
+                ? caching.get(plain.type()).getOrDefault(value, plain)
+                : plain;
     }
 
     @Override
@@ -81,28 +134,26 @@ final class Sentinels implements ConstantFinder {
         return constants.isEmpty() ? null : constants.get(value);
     }
 
-    private @Nullable Object maybeSentinel(Field field) {
+    private static @Nullable Object maybeValue(Field field) {
         int required = Modifier.STATIC | Modifier.FINAL;
-        if ((field.getModifiers() & required) != required || field.getType().isPrimitive() || field.isSynthetic()) {
-            return null;
-        }
-        Object value;
-        try {
-            value = JdkAccess.LOOKUP.unreflectGetter(field).invoke();
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
+        return (field.getModifiers() & required) != required || field.getType().isPrimitive() || field.isSynthetic()
+                ? null
+                : Fields.read(field, null);
+    }
+
+    private @Nullable Object maybeSentinel(Field field) {
+        Object value = maybeValue(field);
         if (value == null || !(codecs.of(value.getClass()) instanceof ObjectCodec codec && codec.mayBeSentinel())) {
             return null;
         }
-        if (Classes.overrides(codec.type(), "equals", Object.class)
-                && !IdentityComparisons.isCompared(field.getDeclaringClass(), field.getName())) {
+        // Any other object without fields may have an equals that goes by identity.
+        if (codec.type().isRecord() && !IdentityComparisons.isCompared(field.getDeclaringClass(), field.getName())) {
             return null;
         }
         for (FieldSlot slot : codec.references()) {
             Object part = slot.get(value);
             if (part != null
-                    && !(part instanceof String)
+                    && !(part instanceof String || part instanceof Pattern)
                     && codecs.of(part.getClass()).hasIdentity()) {
                 return null;
             }
@@ -110,30 +161,68 @@ final class Sentinels implements ConstantFinder {
         return value;
     }
 
-    private TypeCodec codec(Field field) {
+    private TypeCodec codec(Field field, Object value) {
+        ObjectCodec plain = (ObjectCodec) codecs.of(value.getClass());
+        if (plain.slots().isEmpty() || ConstantOrigins.isLiteral(field)) {
+            return byName(field, Bytes.NONE);
+        }
+        // A lambda or a numbered class needs the origin for itself, so its contents follow its name.
+        return plain.layout().origin().isEmpty()
+                ? plain.withOrigin(originOf(field, value))
+                : byName(field, contentsOf(value));
+    }
+
+    private String originOf(Field field, Object value) {
+        byte[] bytes = contentsOf(value);
+        return IN_FULL + field.getDeclaringClass().getName() + " " + field.getName() + " "
+                + Long.toHexString(Ref.hash(bytes, 0, bytes.length));
+    }
+
+    private byte[] contentsOf(Object value) {
+        return Objects.requireNonNullElse(contents.encode(value).bytes(), Bytes.NONE);
+    }
+
+    private TypeCodec byName(Field field, byte[] inFull) {
         return FunctionCodec.value(
                 NAME,
-                (value, writer) ->
-                        writer.out().string(field.getDeclaringClass().getName()).string(field.getName()),
+                (value, writer) -> writer.out()
+                        .string(field.getDeclaringClass().getName())
+                        .string(field.getName())
+                        .raw(inFull, 0, inFull.length),
                 (head, reader) -> read(head));
     }
 
     /** Null unless the layout is that of such a constant. */
     @Nullable
     TypeCodec maybeReading(TypeLayout saved) {
-        return FunctionCodec.maybeReader(saved, NAME, this::read);
+        String[] words = saved.origin().split(" ", -1);
+        if (!saved.origin().startsWith(IN_FULL) || words.length != 4) {
+            return FunctionCodec.maybeReader(saved, NAME, this::read);
+        }
+        Field field = find(words[1], words[2]);
+        Object constant = Objects.requireNonNull(maybeValue(field));
+        return saved.origin().equals(originOf(field, constant))
+                ? new ImmutableConstants.Reading(saved, constant)
+                : null;
     }
 
     private Object read(In head) {
-        Class<?> owner = classes.classNamed(head.string());
-        String name = head.string();
+        Object constant = Objects.requireNonNull(maybeValue(find(head.string(), head.string())));
+        byte[] inFull = head.raw(head.remaining());
+        return inFull.length == 0 || Arrays.equals(inFull, contentsOf(constant))
+                ? constant
+                : Objects.requireNonNull(contents.readValues(new In(inFull))[0]);
+    }
+
+    private Field find(String className, String name) {
+        Class<?> owner = classes.classNamed(className);
         for (Field field : classes.isApplication(owner) ? owner.getDeclaredFields() : new Field[0]) {
-            Object value = field.getName().equals(name) ? maybeSentinel(field) : null;
-            if (value != null) {
-                return value;
+            if (field.getName().equals(name)
+                    && (maybeSentinel(field) != null || caching.get(owner).containsKey(maybeValue(field)))) {
+                return field;
             }
         }
         throw new ValueException("it holds the constant " + owner.getName() + "." + name
-                + ", which is gone or is no longer" + " immutable. Put the constant back as it was");
+                + ", which is gone or is no longer immutable. Put the constant back as it was");
     }
 }

@@ -26,7 +26,7 @@ public final class FlatCodec {
     private final FlatClasses bodies;
 
     public FlatCodec(CodecRegistry codecs, ConstantFinder constants) {
-        scalars = new FlatScalars(constants, codecs.literals());
+        scalars = new FlatScalars(constants);
         objects = new FlatClasses(codecs, codecs::of, scalars);
         bodies = new FlatClasses(codecs, codecs::ofBody, scalars);
     }

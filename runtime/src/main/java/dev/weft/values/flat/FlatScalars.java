@@ -11,11 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes and reads scalars as the general walk would, but leaves to it those that it numbers or names. */
 final class FlatScalars {
     private final ConstantFinder constants;
-    private final StringLiterals literals;
 
-    FlatScalars(ConstantFinder constants, StringLiterals literals) {
+    FlatScalars(ConstantFinder constants) {
         this.constants = constants;
-        this.literals = literals;
     }
 
     /** Whether the general walk would write the value as the name of a constant. */
@@ -32,7 +30,7 @@ final class FlatScalars {
     @Nullable
     Object read(In in) {
         int tag = in.u8();
-        Object value = tag <= Tag.STRING ? literals.canonical(Scalars.read(tag, in)) : FlatCodec.NOT_FLAT;
+        Object value = tag <= Tag.STRING ? StringLiterals.canonical(Scalars.read(tag, in)) : FlatCodec.NOT_FLAT;
         return value instanceof String text && text.length() >= Tag.LONG_STRING ? FlatCodec.NOT_FLAT : value;
     }
 }

@@ -8,6 +8,7 @@ import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.identity.StringLiterals;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.OpaqueValue;
@@ -216,7 +217,7 @@ final class GraphReader implements Settling.Graph {
             List<String> known = longStrings == null ? List.of() : longStrings;
             parent.parts()[part] = known.get(earlier(known, 0));
         } else {
-            Object value = codecs.literals().canonical(Scalars.read(tag, in));
+            Object value = StringLiterals.canonical(Scalars.read(tag, in));
             parent.parts()[part] = value;
             if (value instanceof String text && text.length() >= Tag.LONG_STRING) {
                 longStrings = longStrings == null ? new ArrayList<>() : longStrings;
@@ -332,6 +333,7 @@ final class GraphReader implements Settling.Graph {
             new Settling(this, own, node.number).run();
             own.clear();
             finished.set(node.number, node.end);
+            unresolved.clear(node.number, node.end);
         } else if (node.resolves) {
             waiting = waiting == null ? new HashMap<>() : waiting;
             waiting.put(node.number, node);
@@ -379,13 +381,6 @@ final class GraphReader implements Settling.Graph {
         // The walk is still under way if a part is settled by itself, and a chain of such must not be gone through
         // again.
         return numbered(first == 0 ? changeable : unresolved, first, objects.size());
-    }
-
-    @Override
-    public List<Object> takeUnresolved(WalkNode node) {
-        List<Object> own = numbered(unresolved, node.number, node.end);
-        unresolved.clear(node.number, node.end);
-        return own;
     }
 
     private List<Object> numbered(BitSet numbers, int from, int to) {

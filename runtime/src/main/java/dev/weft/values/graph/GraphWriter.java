@@ -36,7 +36,7 @@ final class GraphWriter implements WriteContext {
         COMPARISON
     }
 
-    /** Which of the objects that hash by identity are written with their hash codes. */
+    /** Which objects are written with their identity hash codes. */
     enum Hashes {
         NONE,
         /**
@@ -320,11 +320,10 @@ final class GraphWriter implements WriteContext {
         if (hashes == Hashes.NONE || (hashes == Hashes.KEPT && top.keeper < 0) || codec instanceof ArrayCodec) {
             return false;
         }
-        boolean byIdentity = codec instanceof ObjectCodec object
-                ? object.hashesByIdentity()
-                : HashUse.of(value.getClass()).byIdentity();
-        // A collection's own nodes are no keys.
-        return byIdentity && !(value instanceof Iterable && codec.keepsHashes());
+        // System.identityHashCode shows that of any object. But one such as List.of() may be a constant of each
+        // process.
+        return !(codec.isJdkObject() && codec.is(TypeCodec.IMMUTABLE))
+                || HashUse.of(value.getClass()).byIdentity();
     }
 
     /** Hooks are tried on a copy when their class is first written, lest a state be saved that never loads. */

@@ -7,7 +7,9 @@ import dev.weft.values.keys.KeyErrors;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.Classes;
 import dev.weft.wire.In;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
@@ -113,8 +116,8 @@ final class KeyCheck {
             Object[] copies = bytes == null ? originals : read(graphs, bytes);
             for (; bytes != null && at < originals.length; at++) {
                 // A key that compares some part by identity is missed too, but then one copy also misses another's.
-                if (!finds(copies[at], originals[at])
-                        && finds(originals[at], originals[at])
+                if (findsItsOwn(originals[at])
+                        && !finds(copies[at], originals[at])
                         && finds(read(graphs, bytes)[at], copies[at])) {
                     throw KeyErrors.keysCollapsed();
                 }
@@ -126,7 +129,27 @@ final class KeyCheck {
     }
 
     private static Object[] read(GraphCodec graphs, byte[] bytes) {
-        return (Object[]) Objects.requireNonNull(graphs.readValues(new In(bytes))[0]);
+        GraphReader reader = graphs.newReader();
+        reader.readTrial(new In(bytes), null, Reading.TRIAL);
+        return (Object[]) reader.table().objects().getFirst();
+    }
+
+    /** One whose keys have changed may find them by luck, so it must also be as it would be if they were added afresh. */
+    private static boolean findsItsOwn(Object collection) {
+        try {
+            Collection<?> keys = keys(collection);
+            boolean isSound =
+                    keys instanceof SortedSet<?> sorted ? isInOrder(sorted) : new HashSet<>(keys).size() == keys.size();
+            return isSound && finds(collection, collection);
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    private static <T> boolean isInOrder(SortedSet<T> keys) {
+        TreeSet<T> again = new TreeSet<>(keys.comparator());
+        keys.forEach(again::add);
+        return new ArrayList<>(again).equals(new ArrayList<>(keys));
     }
 
     private static boolean finds(Object collection, Object other) {

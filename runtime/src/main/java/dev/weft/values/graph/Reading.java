@@ -20,14 +20,6 @@ enum Reading {
 
     private static final Logger LOG = LoggerFactory.getLogger(Reading.class);
 
-    /** Whether the reading goes on after a hook has thrown. {@code dueToValues} is false if a later try may succeed. */
-    boolean survives(ValueException failure, boolean dueToValues) {
-        if (this == LOAD && dueToValues) {
-            warn(failure);
-        }
-        return this == LOAD && dueToValues;
-    }
-
     static void warn(ValueException failure) {
         LOG.warn("An object was loaded with all its saved fields, although {}", failure.getMessage());
     }

@@ -38,9 +38,6 @@ final class Settling {
         /** The objects from that number on that can change, and belong to this graph alone. */
         List<Object> changeable(int first);
 
-        /** As {@link #changeable} for the node's own numbers, but for those that it has given before. */
-        List<Object> takeUnresolved(WalkNode node);
-
         RefusedError refusal(ValueException reason, WalkNode node);
     }
 
@@ -166,49 +163,47 @@ final class Settling {
 
     /** As in Java's serialisation, a part that refers back to a replaced object keeps the unresolved one. */
     private void resolve() {
-        TreeMap<Integer, WalkNode> stale = null;
-        for (WalkNode node : nodes) {
-            if (!node.resolves) {
-                continue;
-            }
-            if (stale != null) {
-                refill(stale.subMap(node.number, node.end).values());
-            }
+        List<WalkNode> due = nodes.stream().filter(node -> node.resolves).toList();
+        if (due.isEmpty()) {
+            return;
+        }
+        SavedData saved = new SavedData(graph.changeable(firstNumber));
+        Set<WalkNode> holders = new LinkedHashSet<>();
+        TreeMap<Integer, WalkNode> stale = new TreeMap<>();
+        for (WalkNode node : due) {
+            Collection<WalkNode> inside = stale.subMap(node.number, node.end).values();
+            refill(List.copyOf(inside).reversed());
+            inside.clear();
             Object resolved = resolved(node);
             if (resolved != node.value()) {
                 IdentityHashes.give(resolved, System.identityHashCode(node.value()));
                 graph.replace(node, resolved);
-                stale = stale == null ? new TreeMap<>() : stale;
                 for (WalkNode holder : node.replaceInHolders(resolved)) {
                     stale.put(holder.number, holder);
+                    holders.add(holder);
                 }
             }
         }
-        if (stale != null) {
-            refill(stale.values());
-        }
+        saved.restore((_, field) ->
+                due.stream().anyMatch(node -> node.codec().addedFields().contains(field)));
+        refill(List.copyOf(holders));
     }
 
     private Object resolved(WalkNode node) {
-        SavedData saved = new SavedData(graph.takeUnresolved(node));
         try {
             return node.codec().resolve(node.value());
         } catch (ValueException e) {
-            if (!graph.reading().survives(e, node.codec().survivesResolve(e))) {
+            if (graph.reading() != Reading.LOAD || !node.codec().survivesResolve(e)) {
                 throw graph.refusal(e, node);
             }
+            Reading.warn(e);
             return node.value();
-        } finally {
-            saved.restore((value, field) ->
-                    value == node.value() && node.codec().addedFields().contains(field));
         }
     }
 
-    private void refill(Collection<WalkNode> stale) {
-        List<WalkNode> holders = List.copyOf(stale).reversed();
-        stale.clear();
+    private void refill(List<WalkNode> holders) {
         holders.forEach(holder -> holder.codec().fill(holder.rewound(), graph));
-        keepAll(addKeys(holders, holders, false));
+        keepAll(addKeys(holders, holders, holders.size() > 1));
         holders.forEach(Settling::reorder);
     }
 }

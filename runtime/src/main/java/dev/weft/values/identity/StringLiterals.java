@@ -1,38 +1,31 @@
 package dev.weft.values.identity;
 
-import dev.weft.values.bytecode.ClassFiles;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.constantpool.StringEntry;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The string literals of the classes that have been copied or saved. A string that equals one is read as that literal,
- * so {@code phase.compareAndSet("idle", "busy")} and {@code phase == IDLE} still hold after a load.
+ * A short string is read as the JVM's one instance of it, which every literal is too, even one whose class loads later. So
+ * {@code phase.compareAndSet("idle", "busy")} and {@code phase == IDLE} still hold after a load.
  */
 public final class StringLiterals {
-    /** Longer strings are text, not names, and not worth hashing. */
+    /** Longer strings are text, not names. */
     private static final int MAX_LENGTH = 64;
 
-    private final Map<String, String> interned = new ConcurrentHashMap<>();
+    /** Spares most strings the JVM's table. Threads race to fill it, and any string that they find in it is interned. */
+    private static final @Nullable String[] RECENT = new String[1 << 12];
 
-    /** Adds the literals in the code of this class. */
-    public void add(Class<?> type) {
-        ClassModel model = type.isHidden() ? null : ClassFiles.maybeOf(type);
-        if (model != null) {
-            for (PoolEntry entry : model.constantPool()) {
-                if (entry instanceof StringEntry string && string.stringValue().length() <= MAX_LENGTH) {
-                    String literal = string.stringValue().intern();
-                    interned.put(literal, literal);
-                }
-            }
+    private StringLiterals() {}
+
+    /** The interned string, if the value is a short one, and else the value itself. */
+    public static @Nullable Object canonical(@Nullable Object value) {
+        if (!(value instanceof String text) || text.length() > MAX_LENGTH) {
+            return value;
         }
-    }
-
-    /** The literal, if the value is a string that equals one, and else the value itself. */
-    public @Nullable Object canonical(@Nullable Object value) {
-        return value instanceof String text && text.length() <= MAX_LENGTH ? interned.getOrDefault(text, text) : value;
+        int place = text.hashCode() & (RECENT.length - 1);
+        String known = RECENT[place];
+        if (!text.equals(known)) {
+            known = text.intern();
+            RECENT[place] = known;
+        }
+        return known;
     }
 }

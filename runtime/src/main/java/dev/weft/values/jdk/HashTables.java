@@ -13,7 +13,9 @@ import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hash collections are read with the table size that they had, since their order follows from it. */
@@ -27,7 +29,8 @@ final class HashTables {
     static TypeCodec codec(String name) {
         return switch (name) {
             case "java.util.Hashtable" -> new Legacy(name);
-            case "java.util.concurrent.ConcurrentHashMap" -> new Concurrent(name);
+            case "java.util.concurrent.ConcurrentHashMap" -> new Concurrent(name, TRAITS, ConcurrentHashMap::new, null);
+            case "java.util.Properties" -> new Settings(name);
             default -> new Plain(name);
         };
     }
@@ -70,6 +73,11 @@ final class HashTables {
 
         @Override
         public void settle(GraphNode node) {
+            addKeys(node);
+            TreeBuckets.PLAIN.order(TABLE.get(isSet ? MAP.require(node.value()) : node.value()), () -> keys(node));
+        }
+
+        private void addKeys(GraphNode node) {
             if (isSet || node.parts().length == 0) {
                 super.settle(node);
                 return;
@@ -92,25 +100,52 @@ final class HashTables {
         }
     }
 
-    private static final class Concurrent extends CollectionCodec {
+    private static class Concurrent extends CollectionCodec {
         private static final FieldSlot TABLE = FieldSlot.of(ConcurrentHashMap.class, "table");
         private static final FieldSlot PLANNED = FieldSlot.of(ConcurrentHashMap.class, "sizeCtl");
 
-        Concurrent(String name) {
-            super(name, TRAITS);
+        Concurrent(String name, int traits, Supplier<Object> empty, @Nullable FieldSlot first) {
+            super(name, traits, empty, first);
+        }
+
+        /** The ConcurrentHashMap that has the value's entries. */
+        Object mapOf(Object value) {
+            return value;
         }
 
         @Override
         public @Nullable Object[] write(Object value, WriteContext writer) {
-            writer.out().varint(size(TABLE.get(value), PLANNED.bits(value)));
+            writer.out().varint(size(TABLE.get(mapOf(value)), PLANNED.bits(mapOf(value))));
             return super.write(value, writer);
         }
 
+        /** Release 0.2.0 wrote no size for Properties. */
         @Override
         public Object create(In head, int parts, ReadContext reader) {
-            Object map = new ConcurrentHashMap<>();
-            PLANNED.setBits(map, Integer.highestOneBit(reader.tableSize(head.count(), parts)));
-            return map;
+            Object value = super.create(head, parts, reader);
+            if (head.remaining() > 0) {
+                PLANNED.setBits(mapOf(value), Integer.highestOneBit(reader.tableSize(head.count(), parts)));
+            }
+            return value;
+        }
+
+        @Override
+        public void settle(GraphNode node) {
+            super.settle(node);
+            TreeBuckets.CONCURRENT.order(TABLE.get(mapOf(node.value())), () -> keys(node));
+        }
+    }
+
+    private static final class Settings extends Concurrent {
+        private static final FieldSlot MAP = FieldSlot.of(Properties.class, "map");
+
+        Settings(String name) {
+            super(name, SETTLES, Properties::new, FieldSlot.of(Properties.class, "defaults"));
+        }
+
+        @Override
+        Object mapOf(Object value) {
+            return MAP.require(value);
         }
     }
 

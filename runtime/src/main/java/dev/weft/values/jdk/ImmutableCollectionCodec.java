@@ -87,8 +87,24 @@ public final class ImmutableCollectionCodec extends CollectionCodec {
         }
     }
 
+    /** A look-up may find a key that was placed by a wrong hash, since it goes on to the next gap. */
+    @Override
+    public boolean isIntact(GraphNode node, boolean thorough) {
+        if (table == null || !thorough) {
+            return super.isIntact(node, thorough);
+        }
+        return Arrays.equals(
+                (Object[]) table.require(node.value()),
+                (Object[]) table.require(build(node)),
+                (a, b) -> a == b ? 0 : 1);
+    }
+
     @Override
     public void settle(GraphNode node) {
+        copier.copy(build(node), node.value());
+    }
+
+    private Object build(GraphNode node) {
         Object built;
         if (node.value() instanceof List) {
             built = allowsNulls != null && node.head().bool()
@@ -101,6 +117,6 @@ public final class ImmutableCollectionCodec extends CollectionCodec {
             Arrays.setAll(entries, i -> Map.entry(node.parts()[2 * i], node.parts()[2 * i + 1]));
             built = Map.ofEntries(entries);
         }
-        copier.copy(built, node.value());
+        return built;
     }
 }

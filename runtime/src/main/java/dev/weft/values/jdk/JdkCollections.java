@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.PriorityQueue;
-import java.util.Properties;
 import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -70,9 +69,8 @@ final class JdkCollections {
             case "Stack" -> vectors(name, Stack::new);
             case "LinkedHashSet" -> new CollectionCodec(name, KEYED, LinkedHashSet::new);
             case "LinkedHashMap" -> linkedHashMaps(name);
-            case "HashMap", "HashSet", "Hashtable", "concurrent.ConcurrentHashMap" -> HashTables.codec(name);
-            case "Properties" ->
-                new CollectionCodec(name, SETTLES, Properties::new, FieldSlot.of(Properties.class, "defaults"));
+            case "HashMap", "HashSet", "Hashtable", "Properties", "concurrent.ConcurrentHashMap" ->
+                HashTables.codec(name);
             case "TreeMap" -> sorted(TreeMap.class, TreeMap::new);
             case "TreeSet" -> sortedSets(TreeSet.class, TreeMap.class, TreeSet::new);
             case "PriorityQueue" -> sorted(PriorityQueue.class, PriorityQueue::new);
@@ -189,10 +187,24 @@ final class JdkCollections {
     private static TypeCodec vectors(String name, Supplier<Object> empty) {
         FieldSlot elements = FieldSlot.of(Vector.class, "elementData");
         FieldSlot count = FieldSlot.of(Vector.class, "elementCount");
+        FieldSlot increment = FieldSlot.of(Vector.class, "capacityIncrement");
         return new CollectionCodec(name, 0, empty) {
             @Override
             public @Nullable Object[] write(Object vector, WriteContext writer) {
-                return Arrays.copyOf((Object[]) elements.require(vector), (int) count.bits(vector), Object[].class);
+                Object[] places = (Object[]) elements.require(vector);
+                writer.out().varint(places.length).i32((int) increment.bits(vector));
+                return Arrays.copyOf(places, (int) count.bits(vector), Object[].class);
+            }
+
+            // Release 0.2.0 wrote no capacity.
+            @Override
+            public Object create(In head, int parts, ReadContext reader) {
+                Object vector = super.create(head, parts, reader);
+                if (head.remaining() > 0) {
+                    elements.set(vector, new Object[reader.tableSize(head.count(), parts)]);
+                    increment.setBits(vector, head.i32());
+                }
+                return vector;
             }
         };
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.Vector;
+import java.util.regex.Pattern;
 
 /**
  * Sorts the JDK's classes. Besides enums and throwables, the only ones that are ever instantiated are those listed here as
@@ -23,6 +24,9 @@ import java.util.Vector;
 public final class JdkTypes {
     /** Classes whose non-transient fields are all their state. Nearly all have these fields as their serial form. */
     private static final Set<String> BY_FIELDS = byFields();
+
+    /** The codec of a Pattern, which has no {@code equals} and so keeps its identity. That of its own name does not. */
+    static final String PATTERN = "java.util.regex.Pattern object";
 
     private JdkTypes() {}
 
@@ -78,13 +82,15 @@ public final class JdkTypes {
 
     /** The name of the codec: the class's own, or the public type's where the class is an implementation's choice. */
     static String nameOf(Class<?> type) {
-        if (Classes.isJdk(type)) {
+        if (type == Pattern.class) {
+            return PATTERN;
+        } else if (Classes.isJdk(type)) {
             for (Class<?> face : List.of(EnumSet.class, ZoneId.class, Charset.class, Path.class)) {
                 if (face.isAssignableFrom(type)) {
                     return face.getName();
                 }
             }
-        } else if (Loggers.isSlf4j(type)) {
+        } else if (Loggers.isSavedByName(type)) {
             return Loggers.SLF4J;
         }
         return type.getName();

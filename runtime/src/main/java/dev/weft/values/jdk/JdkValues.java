@@ -13,7 +13,6 @@ import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
-import dev.weft.values.reflect.JdkAccess;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.io.File;
@@ -23,7 +22,6 @@ import java.math.MathContext;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -76,7 +74,7 @@ final class JdkValues {
                         name,
                         (v, w) -> w.text(classes.requireNamed(v).getName()),
                         (in, r) -> classes.classNamed(Text.read(in)));
-            case "java.net.URI" -> text(name, URI::toString, URI::create);
+            case "java.net.URI" -> value(name, Uris::write, (in, r) -> Uris.read(in));
             case "java.net.Inet4Address", "java.net.Inet6Address" ->
                 value(name, (InetAddress v, WriteContext w) -> writeAddress(v, w), (in, r) -> readAddress(in));
             case "java.net.InetSocketAddress" ->
@@ -90,14 +88,14 @@ final class JdkValues {
             }
 
             case "java.util.Locale" -> value(name, JdkValues::writeLocale, (in, r) -> readLocale(in));
-            case "java.util.regex.Pattern" ->
-                value(
+            case "java.util.regex.Pattern" -> value(name, JdkValues::writePattern, (in, r) -> readPattern(in));
+            case JdkTypes.PATTERN ->
+                FunctionCodec.<Pattern>object(
                         name,
-                        (Pattern v, WriteContext w) -> {
-                            w.text(v.pattern());
-                            w.out().i32((int) PatternFlags.SLOT.bits(v));
-                        },
-                        (in, r) -> Pattern.compile(Text.read(in), in.i32()));
+                        TypeCodec.IMMUTABLE,
+                        FunctionCodec.headOnly(JdkValues::writePattern),
+                        (head, parts, reader) -> readPattern(head),
+                        (pattern, node) -> {});
             case "java.lang.StackTraceElement" -> new StackFrameCodec();
             case "java.lang.String$CaseInsensitiveComparator" -> constant(name, String.CASE_INSENSITIVE_ORDER);
             case "java.util.Collections$ReverseComparator" -> constant(name, Collections.reverseOrder());
@@ -149,6 +147,15 @@ final class JdkValues {
         static final FieldSlot SLOT = FieldSlot.of(Pattern.class, "flags");
     }
 
+    private static void writePattern(Pattern pattern, WriteContext writer) {
+        writer.text(pattern.pattern());
+        writer.out().i32((int) PatternFlags.SLOT.bits(pattern));
+    }
+
+    private static Pattern readPattern(In head) {
+        return Pattern.compile(Text.read(head), head.i32());
+    }
+
     private static <T> TypeCodec text(String name, Function<T, String> print, Function<String, T> parse) {
         return FunctionCodec.<T>value(name, (v, w) -> w.text(print.apply(v)), (in, r) -> parse.apply(Text.read(in)));
     }
@@ -156,18 +163,8 @@ final class JdkValues {
     private static TypeCodec loggers(String name, AppClasses classes) {
         return value(
                 name,
-                (v, w) -> w.text((String) call(classes.classNamed(Loggers.SLF4J), "getName", v)),
-                (in, r) -> call(classes.classNamed(Loggers.SLF4J + "Factory"), "getLogger", null, Text.read(in)));
-    }
-
-    private static Object call(Class<?> owner, String method, @Nullable Object target, String... arguments) {
-        try {
-            Class<?>[] types =
-                    Collections.nCopies(arguments.length, String.class).toArray(new Class<?>[0]);
-            return owner.getMethod(method, types).invoke(target, (Object[]) arguments);
-        } catch (ReflectiveOperationException e) {
-            throw JdkAccess.unchecked(e);
-        }
+                (v, w) -> w.text(Loggers.nameOf(classes.classNamed(Loggers.SLF4J), v)),
+                (in, r) -> Loggers.named(classes.classNamed(Loggers.FACTORY), Text.read(in)));
     }
 
     private static TypeCodec constant(String name, Object only) {
@@ -253,7 +250,10 @@ final class JdkValues {
 
     /** A language tag cannot hold every locale that {@link Locale#of} makes, and those three names hold no script. */
     private static void writeLocale(Locale locale, WriteContext writer) {
-        boolean plain = locale.equals(Locale.of(locale.getLanguage(), locale.getCountry(), locale.getVariant()));
+        Locale named = Locale.of(locale.getLanguage(), locale.getCountry(), locale.getVariant());
+        // For two old variants, of Thai and Japanese, the JDK adds an extension by itself.
+        boolean stripped = named.hasExtensions() && locale.equals(named.stripExtensions());
+        boolean plain = stripped || locale.equals(named);
         writer.out().bool(plain);
         if (plain) {
             writer.out()
@@ -263,10 +263,15 @@ final class JdkValues {
         } else {
             writer.out().string(locale.toLanguageTag());
         }
+        if (stripped) {
+            writer.out().bool(true);
+        }
     }
 
     private static Locale readLocale(In in) {
-        return in.bool() ? Locale.of(in.string(), in.string(), in.string()) : Locale.forLanguageTag(in.string());
+        Locale locale =
+                in.bool() ? Locale.of(in.string(), in.string(), in.string()) : Locale.forLanguageTag(in.string());
+        return in.remaining() > 0 ? locale.stripExtensions() : locale;
     }
 
     /** Neither this nor its reader looks anything up. Only toString gives the host's name without doing so. */

@@ -1,5 +1,8 @@
 package dev.weft.values.jdk;
 
+import dev.weft.values.reflect.JdkAccess;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Modifier;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,6 +21,25 @@ public final class Loggers {
     /** The application's SLF4J. In pieces, or the agent's build would rename it along with the runtime's own. */
     static final String SLF4J = String.join(".", "org", "slf4j", "Logger");
 
+    static final String FACTORY = SLF4J + "Factory";
+
+    /** SLF4J's own loggers and the usual providers', for which the factory need not be asked. In pieces, as above. */
+    private static final Set<String> PROVIDERS = Set.of(
+            String.join(".", "org", "slf4j", "helpers"),
+            String.join(".", "org", "slf4j", "simple"),
+            String.join(".", "ch", "qos", "logback", "classic"),
+            String.join(".", "org", "apache", "logging", "slf4j"));
+
+    private static final ClassValue<Boolean> COPIED = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return isOrExtends(type, SLF4J::equals)
+                    && !Modifier.isAbstract(type.getModifiers())
+                    && !PROVIDERS.contains(type.getPackageName())
+                    && !comesFromTheFactory(type);
+        }
+    };
+
     private Loggers() {}
 
     /** Whether it is a logger of any library. Such an object is no part of a state. */
@@ -25,9 +47,62 @@ public final class Loggers {
         return isOrExtends(type, name -> name.equals(SLF4J) || OTHERS.contains(name));
     }
 
-    /** Whether it is SLF4J's, which is saved by its name. */
-    public static boolean isSlf4j(Class<?> type) {
-        return isOrExtends(type, SLF4J::equals);
+    /** Whether SLF4J's factory gives such a logger back for its name. */
+    public static boolean isSavedByName(Class<?> type) {
+        return isOrExtends(type, SLF4J::equals) && !isCopied(type);
+    }
+
+    /** Whether it implements SLF4J's interface, but no name would give it back. It is then an object like any other. */
+    public static boolean isCopied(Class<?> type) {
+        return COPIED.get(type);
+    }
+
+    private static boolean comesFromTheFactory(Class<?> type) {
+        try {
+            return named(Class.forName(FACTORY, false, type.getClassLoader()), "ROOT")
+                            .getClass()
+                    == type;
+        } catch (ClassNotFoundException _) {
+            return false;
+        }
+    }
+
+    static Object named(Class<?> factory, String name) {
+        try {
+            return factory.getMethod("getLogger", String.class).invoke(null, name);
+        } catch (ReflectiveOperationException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    static String nameOf(Class<?> face, Object logger) {
+        try {
+            return (String) face.getMethod("getName").invoke(logger);
+        } catch (ReflectiveOperationException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /**
+     * The value for a field of that type. Release 0.2.0 saved only the name of an application's own logger, so a field of such a
+     * class gets a new one if a constructor without arguments can make it, and is null otherwise.
+     */
+    public static @Nullable Object fitting(Class<?> type, @Nullable Object value) {
+        if (value == null
+                || type.isInstance(value)
+                || !isSavedByName(value.getClass())
+                || !isOrExtends(type, SLF4J::equals)) {
+            return value;
+        }
+        try {
+            return JdkAccess.LOOKUP
+                    .findConstructor(type, MethodType.methodType(void.class))
+                    .invoke();
+        } catch (ReflectiveOperationException | RuntimeException _) {
+            return null;
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
     }
 
     private static boolean isOrExtends(@Nullable Class<?> type, Predicate<String> named) {

@@ -10,6 +10,7 @@ import dev.weft.values.format.Primitive;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.TypeLayout.FieldEntry;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.naming.NumberedClass;
 import dev.weft.values.reflect.FieldSlot;
@@ -174,7 +175,11 @@ public final class EvolvedCodec extends TypeCodec {
             Object value = isReference ? node.parts()[part++] : primitive.box(primitive.read(node.head()));
             FieldSlot slot = today.slots().get(field.name());
             if (slot != null) {
-                slot.set(node.value(), retyped.contains(slot) ? Conversions.convert(value, slot.field()) : value);
+                slot.set(
+                        node.value(),
+                        retyped.contains(slot)
+                                ? Conversions.convert(value, slot.field())
+                                : Loggers.fitting(slot.field().getType(), value));
             } else if (carried.contains(field.name())) {
                 if (lookalikes.containsKey(field.name())
                         && value != null

@@ -10,6 +10,7 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.Constants;
 import dev.weft.values.jdk.JdkConstants;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -41,7 +42,6 @@ public final class ObjectCodec extends TypeCodec {
     private final boolean dropsFields;
 
     private final TransientFields transients;
-    private final HashUse hashUse;
 
     private final boolean isWoven;
 
@@ -79,8 +79,8 @@ public final class ObjectCodec extends TypeCodec {
                         .allMatch(field -> Modifier.isFinal(field.getModifiers())
                                 || !(Classes.isJdk(field.getDeclaringClass())
                                         || Modifier.isTransient(field.getModifiers())));
-        hashUse = HashUse.of(type);
-        keepsHashes = hashUse.keepsHashes();
+        HashUse hashUse = HashUse.of(type);
+        keepsHashes = hashUse.keepsHashes() || HashUse.hashesThroughHelper(type);
         constants = Constants.of(type);
         hashCache = hashUse.cache() == null ? null : slots.get(hashUse.cache());
         specialCase = SpecialCase.maybeOf(type, references);
@@ -249,11 +249,6 @@ public final class ObjectCodec extends TypeCodec {
         }
     }
 
-    /** Whether its {@code hashCode} is Object's. */
-    public boolean hashesByIdentity() {
-        return hashUse.byIdentity();
-    }
-
     /** Whether {@link #requireRepeatableTransients} refuses some objects. */
     public boolean mayLoseTransients() {
         return transients.mayBeLost();
@@ -293,7 +288,7 @@ public final class ObjectCodec extends TypeCodec {
 
     /** Whether its objects need no look at what they are or hold. */
     public boolean isOrdinary() {
-        return !mayBeSentinel && !dropsFields && (!mayBeFixed || constants.isEmpty());
+        return !mayBeSentinel && !dropsFields && constants.isEmpty();
     }
 
     @Override
@@ -360,7 +355,8 @@ public final class ObjectCodec extends TypeCodec {
             slot.setBits(node.value(), slot.primitive().read(node.head()));
         }
         for (int i = 0; i < references.length; i++) {
-            references[i].set(node.value(), node.parts()[i]);
+            references[i].set(
+                    node.value(), Loggers.fitting(references[i].field().getType(), node.parts()[i]));
         }
         fillRest(node, references.length, reader);
         if (jdkConstant != null && (slots.isEmpty() || jdkConstant.equals(node.value()))) {

@@ -35,7 +35,7 @@ public final class Reachable {
         @Override
         protected Plan computeValue(Class<?> type) {
             try {
-                return Loggers.isSlf4j(type) ? new Plan(null, false) : plan(type);
+                return Loggers.isSavedByName(type) ? new Plan(null, false) : plan(type);
             } catch (NoClassDefFoundError _) {
                 return new Plan(new FieldSlot[0], false); // it names a missing class, so it cannot be saved either
             }

@@ -13,7 +13,6 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.TypeLayout.Form;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
-import dev.weft.values.identity.StringLiterals;
 import dev.weft.values.jdk.JdkCodecs;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.naming.AppClasses;
@@ -40,7 +39,6 @@ public final class CodecRegistry {
     private final JdkCodecs jdkCodecs;
     private final TypeCodec sharedObjects;
     private final TypeCodec threads;
-    private final StringLiterals literals = new StringLiterals();
     private final TypeDescriptor.Cache descriptors = new TypeDescriptor.Cache(this::forLayout);
 
     /** Asked before the ordinary codecs. The first answer that is not null counts. */
@@ -81,11 +79,6 @@ public final class CodecRegistry {
     /** Lets a higher layer read the layouts that it writes. The function gives null for any other. */
     public void addReader(Function<TypeLayout, @Nullable TypeCodec> reader) {
         specialReaders.add(reader);
-    }
-
-    /** The literals of every class that has been given a codec. */
-    public StringLiterals literals() {
-        return literals;
     }
 
     /** Reads the description of a type, which follows {@link Tag#NEW_TYPE}. */
@@ -169,7 +162,6 @@ public final class CodecRegistry {
     private ObjectCodec objectCodec(Class<?> type, TypeLayout layout) {
         Class<?> jdk = type;
         while (!Classes.isJdk(jdk)) {
-            literals.add(jdk);
             jdk = jdk.getSuperclass();
         }
         if (jdk == type || JdkTypes.addsOnlyPlainFields(jdk)) {

@@ -4,6 +4,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,8 +15,12 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.helpers.SubstituteLogger;
 
-/** The application's code that a load runs, where it meets shared objects: initialisers, comparators and keys. */
+/** What a load or a copy must get right in woven code, or in another process: initialisers, keys, constants and loggers. */
 public final class Loads {
     private Loads() {}
 
@@ -138,5 +143,95 @@ public final class Loads {
         int parked = run.get(Depot.class).park(truck);
         truck.register("scrapped");
         return parked;
+    }
+
+    static final class Worker {
+        static final Worker ME = new Worker(UUID.randomUUID().toString());
+        static final Worker NOBODY = new Worker("nobody".repeat(2));
+        static final Supplier<String> MY_ID = constantly(ME.id);
+
+        final String id;
+
+        Worker(String id) {
+            this.id = id;
+        }
+
+        private static Supplier<String> constantly(String text) {
+            return () -> text;
+        }
+    }
+
+    @Shared
+    static class Registry {
+        private Worker worker;
+        private String id;
+
+        synchronized boolean isUnchanged() {
+            if (worker == null) {
+                worker = Worker.ME;
+                id = worker.id;
+            }
+            return worker.id.equals(id);
+        }
+
+        List<Object> look(Worker given, Supplier<String> givenId, Worker nobody) {
+            return List.of(given.id + givenId.get(), nobody == Worker.NOBODY);
+        }
+    }
+
+    /** field/06 */
+    public static Object aConstantDiffersByProcess(Run run) {
+        Registry registry = run.get(Registry.class);
+        List<Object> seen = registry.look(Worker.ME, Worker.MY_ID, Worker.NOBODY);
+        return List.of(registry.isUnchanged(), seen.get(0).equals(Worker.ME.id.repeat(2)), seen.get(1));
+    }
+
+    static final class JobLog extends SubstituteLogger {
+        private final List<String> lines = new ArrayList<>();
+
+        JobLog() {
+            super("job", null, true);
+        }
+
+        @Override
+        public void info(String line) {
+            lines.add(line);
+        }
+    }
+
+    @Shared
+    static class Job {
+        private final JobLog own = new JobLog();
+        private final Logger hidden = new JobLog();
+
+        synchronized void step() {
+            own.info("step");
+            hidden.info("step");
+        }
+
+        String lines() {
+            return own.lines + " " + ((JobLog) hidden).lines;
+        }
+    }
+
+    /** field/21 */
+    public static Object aLoggerOfTheApplicationsOwn(Run run) {
+        run.get(Job.class).step();
+        return run.get(Job.class).lines();
+    }
+
+    @Shared
+    static class Door {
+        static final String OPEN = "the door is open";
+
+        String state() {
+            return OPEN;
+        }
+    }
+
+    /** field/22 */
+    @SuppressWarnings("ReferenceEquality")
+    public static Object aLiteralOfAClassThatIsOnlyCalled(Run run) {
+        return run.get(Door.class).state() == Door.OPEN;
     }
 }

@@ -163,7 +163,8 @@ final class JdkValues {
     private static TypeCodec loggers(String name, AppClasses classes) {
         return value(
                 name,
-                (v, w) -> w.text(Loggers.nameOf(classes.classNamed(Loggers.SLF4J), v)),
+                (v, w) -> w.text(
+                        Loggers.nameOf(classes.classNamed(Loggers.SLF4J), classes.classNamed(Loggers.FACTORY), v)),
                 (in, r) -> Loggers.named(classes.classNamed(Loggers.FACTORY), Text.read(in)));
     }
 

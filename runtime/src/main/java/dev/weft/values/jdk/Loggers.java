@@ -1,8 +1,14 @@
 package dev.weft.values.jdk;
 
+import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.JdkAccess;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Modifier;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,20 +29,26 @@ public final class Loggers {
 
     static final String FACTORY = SLF4J + "Factory";
 
-    /** SLF4J's own loggers and the usual providers', for which the factory need not be asked. In pieces, as above. */
-    private static final Set<String> PROVIDERS = Set.of(
-            String.join(".", "org", "slf4j", "helpers"),
-            String.join(".", "org", "slf4j", "simple"),
+    /** The package of the loggers that SLF4J itself hands out while it has no provider. In pieces, as above. */
+    private static final String STAND_INS = String.join(".", "org", "slf4j", "helpers");
+
+    /** The packages of providers from before SLF4J 2, which are no services. */
+    private static final Set<String> OLD_PROVIDERS = Set.of(
+            String.join(".", "org", "slf4j", "impl"),
             String.join(".", "ch", "qos", "logback", "classic"),
             String.join(".", "org", "apache", "logging", "slf4j"));
+
+    private static final String PROVIDERS =
+            "META-INF/services/" + String.join(".", "org", "slf4j", "spi", "SLF4JServiceProvider");
 
     private static final ClassValue<Boolean> COPIED = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
             return isOrExtends(type, SLF4J::equals)
                     && !Modifier.isAbstract(type.getModifiers())
-                    && !PROVIDERS.contains(type.getPackageName())
-                    && !comesFromTheFactory(type);
+                    && !type.getPackageName().equals(STAND_INS)
+                    && !OLD_PROVIDERS.contains(type.getPackageName())
+                    && !isBesideAProvider(type);
         }
     };
 
@@ -57,13 +69,21 @@ public final class Loggers {
         return COPIED.get(type);
     }
 
-    private static boolean comesFromTheFactory(Class<?> type) {
-        try {
-            return named(Class.forName(FACTORY, false, type.getClassLoader()), "ROOT")
-                            .getClass()
-                    == type;
-        } catch (ClassNotFoundException _) {
-            return false;
+    /** The write barrier asks this, so it must not run the factory's code. */
+    private static boolean isBesideAProvider(Class<?> type) {
+        String own = type.getPackageName() + ".";
+        return type.getClassLoader()
+                .resources(PROVIDERS)
+                .flatMap(Loggers::lines)
+                .map(provider -> provider.substring(0, provider.lastIndexOf('.') + 1))
+                .anyMatch(its -> !its.isEmpty() && (own.startsWith(its) || its.startsWith(own)));
+    }
+
+    private static Stream<String> lines(URL file) {
+        try (InputStream in = file.openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -75,12 +95,20 @@ public final class Loggers {
         }
     }
 
-    static String nameOf(Class<?> face, Object logger) {
+    /** Refuses a logger that its name would not give back. */
+    static String nameOf(Class<?> face, Class<?> factory, Object logger) {
+        String name;
         try {
-            return (String) face.getMethod("getName").invoke(logger);
+            name = (String) face.getMethod("getName").invoke(logger);
         } catch (ReflectiveOperationException e) {
             throw JdkAccess.unchecked(e);
         }
+        if (!logger.getClass().getPackageName().equals(STAND_INS)
+                && named(factory, name).getClass() != logger.getClass()) {
+            throw new ValueException("a logger is saved by its name, but SLF4J gives no "
+                    + logger.getClass().getName() + " for that. Keep it in a transient field");
+        }
+        return name;
     }
 
     /**

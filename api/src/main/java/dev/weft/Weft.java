@@ -45,7 +45,10 @@ public final class Weft {
         return Backends.current().exists(type, key);
     }
 
-    /** Takes the object's monitor and deletes its state; its next use makes it anew. Returns whether it existed. */
+    /**
+     * Takes the object's monitor and deletes its state; its next use makes it anew. If the caller holds the monitor already, the
+     * deletion is saved or undone with that hold. Returns whether the object existed.
+     */
     public static boolean delete(Class<?> type, String key) {
         return Backends.current().delete(type, key);
     }

@@ -75,6 +75,7 @@ public final class Dispatch {
     }
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
+        Peeks.calling(operation);
         Ref ref = target.ref; // a parked thread then keeps no handle alive
         return result(ref, operation, threads.call(ref, messages.request(operation, arguments)));
     }

@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.Timers;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
@@ -22,6 +23,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,14 +63,31 @@ final class TimerCalls {
     Fired fire(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
         Out request = new Out().i64(FIRE).bool(failedBefore);
         wakeUps.forEach(wakeUp -> WakeUpKey.write(wakeUp, request));
-        byte[] reply = threads.callExisting(object, request.toBytes());
-        if (reply.length == 0) {
-            return Fired.NOTHING;
+        while (true) {
+            byte[] reply = threads.callExisting(object, request.toBytes());
+            if (reply.length == 0) {
+                return Fired.NOTHING;
+            }
+            if (Messages.isThrown(reply)) {
+                throw SharedClasses.rethrow(messages.thrown(reply));
+            }
+            Object outcome = Objects.requireNonNull(messages.value(reply));
+            if (!(outcome instanceof String earlierFiring)) {
+                return fired((Object[]) outcome);
+            }
+            awaitEnd(ThreadId.parse(earlierFiring));
         }
-        if (Messages.isThrown(reply)) {
-            throw SharedClasses.rethrow(messages.thrown(reply));
+    }
+
+    private void awaitEnd(ThreadId firing) {
+        try {
+            threads.join(firing, Long.MAX_VALUE);
+        } catch (InterruptedException | TimeoutException | RefusedError _) {
+            // The object says again whether that firing goes on.
         }
-        @Nullable Object[] parts = (Object[]) Objects.requireNonNull(messages.value(reply));
+    }
+
+    private Fired fired(@Nullable Object[] parts) {
         return new Fired(
                 (String) parts[0],
                 (Integer) Objects.requireNonNull(parts[1]),
@@ -79,6 +98,10 @@ final class TimerCalls {
     /** The owner's side, which holds the monitor. It reads what follows the request's ID. */
     byte[] serve(Frame frame, In request) {
         frame.setMethod(Identity.require(frame.body()).type.timerMethod);
+        ThreadId earlier = earlierFiring(frame);
+        if (earlier != null) {
+            return messages.returned(earlier.toString(), "a timer's outcome");
+        }
         boolean failedBefore = request.bool();
         List<WakeUp> wakeUps = new ArrayList<>();
         while (request.remaining() > 0) {
@@ -89,6 +112,21 @@ final class TimerCalls {
         byte[] thrown = fired.thrown() == null ? null : messages.threw(fired.thrown());
         return messages.returned(
                 new @Nullable Object[] {fired.timer(), fired.failures(), thrown, fired.usedUp()}, "a timer's outcome");
+    }
+
+    /**
+     * A method that waits has left the monitor, and its timer is still set. Its shard may have moved on meanwhile, to a primary
+     * that knows nothing of it.
+     */
+    private static @Nullable ThreadId earlierFiring(Frame firing) {
+        try (var _ = firing.segment.loop().lock()) {
+            return firing.resident.frames.all().stream()
+                    .filter(other ->
+                            other != firing && !other.isDead() && Objects.equals(other.method(), firing.method()))
+                    .map(other -> other.segment.id)
+                    .findAny()
+                    .orElse(null);
+        }
     }
 
     private Fired fireIn(Frame frame, List<WakeUp> wakeUps, boolean failedBefore) {

@@ -253,6 +253,22 @@ class ClassChangeTest {
         }
     }
 
+    /** clients/09 */
+    @Test
+    void aCallNeverRunsOtherCodeThanWasSent() throws Exception {
+        for (String code : List.of("() -> #", "new Op() { public int getAsInt() { return #; } }")) {
+            String members = "Op op = one(); static Op one() { return " + code + "; }" + showing("op.getAsInt()");
+            Version sender = new Version(members.replace("#", "365"));
+            byte[] call = sender.codecs.bytes(sender.type.getConstructor().newInstance());
+            Version same = new Version("static Op other() { return () -> 1; }" + members.replace("#", "365"));
+            assertThat(same.codecs.read(call)[0]).hasToString("365");
+            Version edited = new Version(members.replace("#", "30"));
+            assertThatThrownBy(() -> edited.codecs.read(call))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContaining("differs between the sender and the receiver");
+        }
+    }
+
     @Test
     void aFieldRemovedEarlierIsNotTakenForARename() throws Exception {
         byte[] state = new Version("").resave(new Version("int old = 1;").fresh());

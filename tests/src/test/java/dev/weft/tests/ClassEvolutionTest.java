@@ -28,6 +28,9 @@ class ClassEvolutionTest {
                             Runnable object = (Runnable) Weft.get(type, "k");
                             object.run();
                             System.out.println(object);
+                            if (!object.toString().equals(object.toString())) {
+                                System.out.println("unsteady");
+                            }
                         } catch (RefusedError e) {
                             System.out.println(e.getMessage());
                         }
@@ -80,8 +83,9 @@ class ClassEvolutionTest {
             @lombok.Builder @lombok.ToString static class Order { String id; @lombok.Builder.Default int priority = 5; }
             @Shared static class Built implements Runnable {
                 Order order;
+                final String code = UUID.randomUUID().toString(); // state/13
                 public void run() {}
-                public String toString() { return order.toString(); }
+                public String toString() { return order + code; }
             }
             @Shared static class Narrowed implements Runnable {
                 int total;
@@ -120,7 +124,7 @@ class ClassEvolutionTest {
                     .containsPattern("Narrowed.*total")
                     .containsPattern("Renamed.*stock.*supply")
                     .containsPattern("App.Counter is new, and App.Tally is gone.*@RenamedFrom")
-                    .doesNotContain("visits");
+                    .doesNotContain("visits", "unsteady");
 
             cluster.restart(compile("declared", OLD, "Counter", "@RenamedFrom(\"App$Tally\")"));
             assertThat(run(cluster)).contains("old 3 nn 2 [3, 2, 1]", "total 2", "stock 2", "visits 2 [k]");

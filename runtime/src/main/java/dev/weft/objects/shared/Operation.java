@@ -70,6 +70,15 @@ public final class Operation {
         return owner + "." + field + "=";
     }
 
+    public java.lang.reflect.Member member() {
+        return member;
+    }
+
+    /** Whether it assigns a field. */
+    public boolean writes() {
+        return writes;
+    }
+
     public boolean isMethod() {
         return member instanceof Method;
     }

@@ -197,6 +197,10 @@ public final class SharedType {
         return byId.get(id);
     }
 
+    public boolean hasTransients() {
+        return !transients.isEmpty();
+    }
+
     Object construct() throws Throwable {
         return constructor.invoke();
     }

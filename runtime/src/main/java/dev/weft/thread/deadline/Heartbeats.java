@@ -250,9 +250,14 @@ public final class Heartbeats {
     /** A thread that waits for another to make or save an object makes as much progress as that one does. */
     private static boolean isHeldUp(@Nullable ResidentObject resident, long now) {
         return resident != null
-                && (resident.isRepairing()
-                        || waitsForCluster(resident.maker(), now)
-                        || waitsForCluster(resident.saver(), now));
+                && (resident.isRepairing() || holdsUp(resident.maker(), now) || holdsUp(resident.saver(), now));
+    }
+
+    /** One that makes many short saves is nearly always waiting for one. */
+    private static boolean holdsUp(@Nullable ThreadSegment busy, long now) {
+        return busy != null
+                && waitsForCluster(busy, now)
+                && (busy.progress.isStalled(now) || busy.progress.waitsLong(now));
     }
 
     private void report(ThreadSegment segment) {

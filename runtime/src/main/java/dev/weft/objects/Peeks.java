@@ -1,0 +1,100 @@
+package dev.weft.objects;
+
+import dev.weft.model.Ref;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.SharedType;
+import dev.weft.thread.state.Frame;
+import dev.weft.values.Values;
+import dev.weft.wire.In;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a load's questions to its keys, such as {@code hashCode}, from a scratch copy of the key's saved state. Loading the
+ * key would load its own keys in turn, through the whole network and back to an object that is only half loaded.
+ *
+ * <p>The copy is read with every call on a shared object cut off. Its collections of such keys are then complete, but cannot be
+ * searched. So an answer that may rest on a search for a shared key is thrown away, and the object is loaded after all.
+ */
+final class Peeks {
+    /** A larger object is rather loaded once, and kept, than read again for each of its neighbours. */
+    private static final int LARGE_BYTES = 16 * 1024;
+
+    private static final ScopedValue<Silence> SILENCE = ScopedValue.newInstance();
+
+    /** Thrown in place of a call. */
+    private static final class CutOff extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        CutOff() {
+            super("a scratch copy calls no shared object", null, false, false);
+        }
+    }
+
+    /** The calls that have been cut off. */
+    private static final class Silence {
+        boolean any;
+        boolean anyButKeyMethods;
+    }
+
+    private final Catalog catalog;
+    private final Values values;
+    private final Messages messages;
+
+    Peeks(Catalog catalog, Values values, Messages messages) {
+        this.catalog = catalog;
+        this.values = values;
+        this.messages = messages;
+    }
+
+    /** Comes before each call on a shared object. */
+    static void calling(Operation operation) {
+        if (SILENCE.isBound()) {
+            SILENCE.get().any = true;
+            SILENCE.get().anyButKeyMethods |= !Reads.isKeyMethod(operation.member());
+            throw new CutOff();
+        }
+    }
+
+    /** See {@code Application.peek}. */
+    byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
+        SharedType type = catalog.typeOf(ref);
+        In in = new In(request);
+        Operation operation = type.operation(in.i64());
+        Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
+        if (operation == null
+                || reads == null
+                || (reads.transients() && type.callbacks.hasOnLoad())
+                || (!rather && (state.length >= LARGE_BYTES || type.hasTransients()))) {
+            return null;
+        }
+        Identity identity = new Identity(type, ref);
+        Object copy = type.blank(identity);
+        identity.bind(copy);
+        Silence reading = new Silence();
+        try {
+            ScopedValue.where(SILENCE, reading)
+                    .run(() -> catalog.loading(copy, () -> identity.setHasAddedFields(values.load(copy, state))));
+            // Only a real load saves what it has given an added field.
+            if ((identity.hasAddedFields() && !rather) || (reading.anyButKeyMethods && reads.transients())) {
+                return null;
+            }
+            return answer(identity, operation, messages.arguments(in), reading.any && reads.searches());
+        } catch (Throwable e) {
+            return null; // the real object meets the same, and knows what to do
+        }
+    }
+
+    private byte @Nullable [] answer(
+            Identity identity, Operation operation, @Nullable Object[] arguments, boolean inSilence) throws Throwable {
+        Frame frame = new Frame(identity.ref);
+        frame.bind(Objects.requireNonNull(identity.body()));
+        identity.setLoader(Thread.currentThread());
+        Silence running = new Silence();
+        Object result = inSilence
+                ? ScopedValue.where(SILENCE, running).call(() -> operation.run(frame, arguments))
+                : operation.run(frame, arguments);
+        return running.any ? null : messages.returned(result, operation.resultName);
+    }
+}

@@ -1,0 +1,152 @@
+package dev.weft.objects;
+
+import dev.weft.objects.shared.Operation;
+import dev.weft.values.bytecode.ClassFiles;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
+import java.lang.reflect.Member;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operation that has no effect, and takes no monitor, may look at. That is {@code hashCode} or {@code equals}, by their
+ * contract; the reading of a field; or a method whose code shows it.
+ *
+ * @param transients a transient field of its object
+ * @param searches a collection, by a key
+ */
+record Reads(boolean transients, boolean searches) {
+    private static final ClassValue<Map<Operation, Optional<Reads>>> KNOWN = new ClassValue<>() {
+        @Override
+        protected Map<Operation, Optional<Reads>> computeValue(Class<?> type) {
+            return new ConcurrentHashMap<>();
+        }
+    };
+
+    private static final Set<String> LOOKUPS = Set.of("get", "getOrDefault", "getFirst", "size", "isEmpty");
+
+    /** Null if it may have an effect. */
+    static @Nullable Reads maybeOf(Class<?> type, Operation operation) {
+        Optional<Reads> known = KNOWN.get(type).get(operation);
+        if (known == null) {
+            known = Optional.ofNullable(analyse(type, operation));
+            KNOWN.get(type).put(operation, known);
+        }
+        return known.orElse(null);
+    }
+
+    static boolean isKeyMethod(Member member) {
+        return member instanceof Method method
+                && Set.of("hashCode()I", "equals(Ljava/lang/Object;)Z").contains(signature(method));
+    }
+
+    private static String signature(Method method) {
+        return method.getName()
+                + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString();
+    }
+
+    private static @Nullable Reads analyse(Class<?> type, Operation operation) {
+        if (operation.member() instanceof Field field) {
+            return operation.writes() ? null : new Reads(Modifier.isTransient(field.getModifiers()), false);
+        }
+        Scan scan = new Scan(ClassFiles.chain(type));
+        boolean found = scan.follow(signature((Method) operation.member()));
+        return !found || scan.locks || (scan.mayAct && !isKeyMethod(operation.member()))
+                ? null
+                : new Reads(scan.transients, scan.searches);
+    }
+
+    /** Goes through a method, and all of its own class's that it calls. */
+    private static final class Scan {
+        private final List<ClassModel> chain;
+        private final Set<String> followed = new HashSet<>();
+        boolean locks;
+        boolean mayAct;
+        boolean transients;
+        boolean searches;
+
+        Scan(List<ClassModel> chain) {
+            this.chain = chain;
+        }
+
+        /** False if the class and its superclasses have no such method. */
+        boolean follow(String signature) {
+            List<MethodModel> methods = chain.stream()
+                    .flatMap(model -> model.methods().stream())
+                    .filter(method -> signature.equals("" + method.methodName() + method.methodType()))
+                    .toList();
+            if (followed.add(signature)) {
+                for (MethodModel method : methods) {
+                    locks |= method.flags().has(AccessFlag.SYNCHRONIZED);
+                    ClassFiles.code(method).forEach(this::see);
+                }
+            }
+            return !methods.isEmpty();
+        }
+
+        private void see(CodeElement element) {
+            switch (element) {
+                case MonitorInstruction _ -> locks = true;
+                case ArrayStoreInstruction _ -> mayAct = true;
+                case FieldInstruction access -> {
+                    mayAct |= access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC;
+                    transients |= isTransient(access.name().stringValue());
+                }
+                case InvokeDynamicInstruction site -> {
+                    if (!site.name().equalsString("makeConcatWithConstants")) {
+                        seeAnything();
+                    }
+                }
+                case InvokeInstruction call -> seeCall(call);
+                default -> {}
+            }
+        }
+
+        private void seeCall(InvokeInstruction call) {
+            String owner = call.owner().asInternalName();
+            boolean isOwn =
+                    chain.stream().anyMatch(model -> model.thisClass().name().equalsString(owner));
+            if (isOwn && follow("" + call.name() + call.type())) {
+                return;
+            }
+            if (owner.matches("java/lang/(String|Integer|Long|Double|Math|Object|Class)|java/util/Objects")) {
+                mayAct |= owner.equals("java/lang/Object") && !call.name().equalsString("getClass");
+            } else if (owner.matches("java/util/\\w*(Map|List|Set)")) {
+                mayAct |= !LOOKUPS.contains(call.name().stringValue());
+                searches = true;
+            } else {
+                seeAnything();
+            }
+        }
+
+        private void seeAnything() {
+            mayAct = true;
+            searches = true;
+        }
+
+        private boolean isTransient(String name) {
+            return chain.stream()
+                    .flatMap(model -> model.fields().stream())
+                    .anyMatch(field -> field.fieldName().equalsString(name)
+                            && field.flags().has(AccessFlag.TRANSIENT));
+        }
+    }
+}

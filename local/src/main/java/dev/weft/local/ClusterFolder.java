@@ -135,10 +135,12 @@ final class ClusterFolder {
         Roster next = roster.withNextApp();
         Path copy = appFolder(next.appVersion());
         Folders.delete(copy);
+        PrivateFiles.claimFolder(dir.resolve(APP));
         Files.createDirectories(copy);
         for (int i = 0; i < jars.size(); i++) {
             Folders.copy(jars.get(i), jar(copy, i + 1));
         }
+        PrivateFiles.syncTree(copy);
         return next;
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Makes the files of keys, saved state and logs. They are for their owner alone, whatever the umask. */
 public final class PrivateFiles {
@@ -21,9 +22,16 @@ public final class PrivateFiles {
 
     private PrivateFiles() {}
 
-    /** Makes the folder and its missing parents. One that exists keeps its mode, since it may hold others' files. */
+    /** Makes the folder and its missing parents, durably. One that exists keeps its mode, since it may hold others' files. */
     public static void createFolder(Path folder) throws IOException {
         Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER));
+        // Any of the names may be new, also if an earlier process made it and died. Weft can read the folders that it
+        // made.
+        for (Path above = folder.toRealPath().getParent();
+                above != null && Files.isWritable(above) && Files.isReadable(above);
+                above = above.getParent()) {
+            sync(above);
+        }
     }
 
     /** Makes a folder that only Weft uses. One that exists is closed to other users, and so is all that it holds. */
@@ -73,6 +81,16 @@ public final class PrivateFiles {
         try (var channel = AsynchronousFileChannel.open(path)) {
             channel.force(true);
         }
+    }
+
+    /** Makes a folder durable with all that it holds, and its own name. */
+    public static void syncTree(Path folder) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.toList()) {
+                sync(path);
+            }
+        }
+        syncName(folder);
     }
 
     /** Throws {@link ConfigException} if other users have any right to the file, or it is missing. */

@@ -25,6 +25,7 @@ public final class Entry {
     private static final long COMING = Long.MAX_VALUE;
 
     private long revision;
+    private long changed;
     private int term;
     private int settled;
     private long reached;
@@ -38,6 +39,9 @@ public final class Entry {
     private int giver = Node.NONE;
     private boolean whole;
     private boolean doubted;
+    private int salvagedBefore;
+    private int spare = Node.NONE;
+    private long spareStamp;
 
     private Entry() {}
 
@@ -46,9 +50,14 @@ public final class Entry {
         return Math.min(2, voters);
     }
 
-    /** The epoch of the last change. A report counts only if it was made for the present revision. */
+    /** The epoch of the last change but for {@link #withReached}. A report counts only if it was made for the present revision. */
     public long revision() {
         return revision;
+    }
+
+    /** The epoch of the last change. */
+    long changed() {
+        return changed;
     }
 
     /** Each term has one primary, in one incarnation. */
@@ -112,6 +121,21 @@ public final class Entry {
     /** Whether the controllers had forgotten something, so that recovery must hear every voter. */
     public boolean doubted() {
         return doubted;
+    }
+
+    /** Records of earlier terms may have been saved and then lost, by an operator's command. */
+    public int salvagedBefore() {
+        return salvagedBefore;
+    }
+
+    /** While it is recovering: the live node with the newest copy that is no voter's, or {@link Node#NONE}. */
+    int spare() {
+        return spare;
+    }
+
+    /** That copy's stamp, or 0. */
+    public long spareStamp() {
+        return spareStamp;
     }
 
     public boolean serving() {
@@ -179,13 +203,28 @@ public final class Entry {
         next.settled = term;
         next.giver = Node.NONE;
         next.doubted = false;
+        next.spare = Node.NONE;
+        next.spareStamp = 0;
         return next;
     }
 
+    Entry withSpare(int node, long stamp) {
+        Entry next = copy();
+        next.spare = node;
+        next.spareStamp = stamp;
+        return next;
+    }
+
+    /** It keeps the revision, so a move that is under way goes on. */
     Entry withReached(long stamp) {
         Entry next = copy();
-        next.reached = stamp;
+        next.revision = revision;
+        next.reached = Math.max(reached, stamp);
         return next;
+    }
+
+    Entry revised() {
+        return copy();
     }
 
     Entry brokenOff() {
@@ -221,17 +260,19 @@ public final class Entry {
         Entry next = withVoters(nodes).brokenOff();
         next.settled = 0;
         next.reached = 0;
+        next.salvagedBefore = next.term;
         next.doubted = true;
         return next;
     }
 
     boolean uncommitted() {
-        return revision == COMING;
+        return changed == COMING;
     }
 
     Entry at(long epoch) {
         Entry next = copy();
-        next.revision = epoch;
+        next.revision = Math.min(revision, epoch);
+        next.changed = epoch;
         next.fence = Math.min(fence, epoch);
         return next;
     }
@@ -239,6 +280,7 @@ public final class Entry {
     private Entry copy() {
         Entry next = new Entry();
         next.revision = COMING;
+        next.changed = COMING;
         next.term = term;
         next.settled = settled;
         next.reached = reached;
@@ -252,6 +294,9 @@ public final class Entry {
         next.giver = giver;
         next.whole = whole;
         next.doubted = doubted;
+        next.salvagedBefore = salvagedBefore;
+        next.spare = spare;
+        next.spareStamp = spareStamp;
         return next;
     }
 
@@ -271,6 +316,13 @@ public final class Entry {
         entry.whole = in.bool();
         entry.doubted = in.bool();
         entry.reached = version < 2 ? 0 : in.varint();
+        entry.changed = entry.revision;
+        if (version >= 3) {
+            entry.changed += in.varint();
+            entry.salvagedBefore = in.count();
+            entry.spare = in.count() - 1;
+            entry.spareStamp = in.varint();
+        }
         return entry;
     }
 
@@ -288,7 +340,11 @@ public final class Entry {
                 .varint(giver + 1L)
                 .bool(whole)
                 .bool(doubted)
-                .varint(reached);
+                .varint(reached)
+                .varint(changed - revision)
+                .varint(salvagedBefore)
+                .varint(spare + 1L)
+                .varint(spareStamp);
     }
 
     private static IntList readNodes(In in) {

@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 public final class Layout implements ShardMap {
     public static final Layout EMPTY = new Layout(new Node[0], new Entry[0]);
 
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     private final Node[] nodes;
     private final Entry[] entries;
@@ -60,11 +60,30 @@ public final class Layout implements ShardMap {
     @Override
     public boolean lacksQuorum(int shard) {
         IntList voters = entries[shard].voters();
-        int live = 0;
-        for (int i = 0; i < voters.size(); i++) {
-            live += incarnation(voters.getInt(i)) == 0 ? 0 : 1;
+        return sound(voters) < Entry.quorum(voters.size());
+    }
+
+    @Override
+    public boolean isDraining(long incarnation) {
+        return Arrays.stream(nodes).anyMatch(node -> node.incarnation() == incarnation && node.draining());
+    }
+
+    /** How many of those nodes can store a write. */
+    int sound(IntList ids) {
+        int sound = 0;
+        for (int i = 0; i < ids.size(); i++) {
+            sound += nodes[ids.getInt(i)].sound() ? 1 : 0;
         }
-        return live < Entry.quorum(voters.size());
+        return sound;
+    }
+
+    /** On how many machines the nodes are that can store a write. */
+    public long soundMachines(IntList ids) {
+        return Node.machines(ids.intStream().mapToObj(this::node).toList(), Node::sound);
+    }
+
+    public Node node(int id) {
+        return nodes[id];
     }
 
     public Entry entry(int shard) {
@@ -100,7 +119,7 @@ public final class Layout implements ShardMap {
     public void writeSince(long epoch, Out out) {
         out.u8(VERSION).varint(nodes.length).varint(entries.length);
         writeChanged(nodes, Node::revision, Node::write, epoch, out);
-        writeChanged(entries, Entry::revision, Entry::write, epoch, out);
+        writeChanged(entries, Entry::changed, Entry::write, epoch, out);
     }
 
     /** Reads what {@link #writeSince} wrote for this layout's epoch or an earlier one. */
@@ -115,7 +134,7 @@ public final class Layout implements ShardMap {
         Entry[] known = entries.length == shards
                 ? entries
                 : Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new);
-        Node[] newNodes = readChanged(nodes, nodeCount, id -> Node.read(id, in), in);
+        Node[] newNodes = readChanged(nodes, nodeCount, id -> Node.read(id, in, version), in);
         return new Layout(newNodes, readChanged(known, shards, shard -> Entry.read(in, version), in));
     }
 

@@ -29,6 +29,13 @@ public final class Placer {
     private final Map<Long, Integer> byIncarnation = new HashMap<>();
     private Layout layout;
     private boolean changed;
+    private Rules rules = Rules.PRESENT;
+
+    /** A stored log must give the map that it gave when it was written, so its entries keep the rules of their format. */
+    enum Rules {
+        OF_LOG_FORMAT_2,
+        PRESENT
+    }
 
     /** What a commit did. */
     public enum Outcome {
@@ -111,6 +118,11 @@ public final class Placer {
         }
         int id = known;
         set(nodes.get(id).gone());
+        for (int shard = 0; shard < entries.length; shard++) {
+            if (entries[shard].spare() == id) {
+                set(shard, entries[shard].withSpare(Node.NONE, 0));
+            }
+        }
         for (int shard : draft.shards(id)) {
             Entry entry = entries[shard];
             if (entry.primary() == id || entry.giver() == id) {
@@ -131,7 +143,9 @@ public final class Placer {
         try {
             while (from != null && in.remaining() > 0) {
                 Report report = Report.read(in);
-                if (report.shard() < entries.length && report.node() < nodes.size()) {
+                if (report.kind() == Report.Kind.CONDITION) {
+                    setCondition(from, Node.Condition.of(report.stamp()));
+                } else if (report.shard() < entries.length && report.node() < nodes.size()) {
                     apply(from, report);
                 }
             }
@@ -140,8 +154,30 @@ public final class Placer {
         }
     }
 
+    private void setCondition(int id, Node.Condition condition) {
+        if (nodes.get(id).is(condition)) {
+            return;
+        }
+        set(nodes.get(id).in(condition));
+        for (int shard : draft.shards(id)) {
+            Entry entry = entries[shard];
+            boolean hindered = entry.voters().contains(id)
+                    ? !nodes.get(id).sound()
+                    : !nodes.get(id).is(Node.Condition.SOUND);
+            if (hindered && entry.giver() == Node.NONE && !entry.still()) {
+                set(shard, entry.cancelled());
+            }
+        }
+    }
+
     private void apply(int from, Report report) {
         Entry entry = entries[report.shard()];
+        if (report.kind() == Report.Kind.SPARE_COPY) {
+            if (!entry.serving() && !entry.voters().contains(from) && report.stamp() > entry.spareStamp()) {
+                set(report.shard(), entry.withSpare(from, report.stamp()));
+            }
+            return;
+        }
         int entitled = report.kind() == Report.Kind.HAND_OVER_STUCK ? entry.giver() : entry.primary();
         if (report.revision() != entry.revision() || from != entitled) {
             return;
@@ -157,7 +193,8 @@ public final class Placer {
                         entry.serving() && report.node() != from && canLead(entry, report.node())
                                 ? entry.withSuccessor(report.node()).handedOver()
                                 : entry.cancelled();
-                    case REACHED -> entry.withReached(report.stamp());
+                    case REACHED -> (rules == Rules.PRESENT ? entry : entry.revised()).withReached(report.stamp());
+                    case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
                     case MOVE_STUCK -> entry.cancelled();
                     case HAND_OVER_STUCK -> entry.brokenOff().ledBy(from);
                 });
@@ -197,7 +234,7 @@ public final class Placer {
      * writes may be lost. Returns how many shards that is.
      */
     public int acceptDataLoss() {
-        int salvaged = placed() ? new Planner(nodes, draft).salvage() : 0;
+        int salvaged = placed() ? new Planner(nodes, draft, rules).salvage() : 0;
         changed |= salvaged > 0;
         LOG.warn("By an operator's command, {} shards go on from whatever copies are left", salvaged);
         return salvaged;
@@ -205,11 +242,22 @@ public final class Placer {
 
     /** Publishes the events since the last commit as that epoch, which is higher than any published before. */
     public Outcome commit(long epoch) {
+        Outcome outcome = planAndPublish(epoch);
+        rules = Rules.PRESENT;
+        return outcome;
+    }
+
+    /** The events up to the next commit were logged in format 1 or 2. */
+    public void replayFormat2() {
+        rules = Rules.OF_LOG_FORMAT_2;
+    }
+
+    private Outcome planAndPublish(long epoch) {
         if (!changed) {
             return Outcome.UNCHANGED;
         }
         if (placed()) {
-            new Planner(nodes, draft).plan();
+            new Planner(nodes, draft, rules).plan();
         } else if (nodes.stream().filter(Node::open).count() >= Math.max(1, firstNodes)) {
             Ring.place(nodes.stream().filter(Node::open).toList(), draft);
         }
@@ -226,7 +274,7 @@ public final class Placer {
         return fenced ? Outcome.FENCED : Outcome.CHANGED;
     }
 
-    /** Whether every shard is served, a hand-over's pause aside, and has all its copies. */
+    /** Whether every shard is {@linkplain Health fully copied}. */
     public boolean ready() {
         return whyNotReady() == null;
     }
@@ -236,27 +284,8 @@ public final class Placer {
         if (!placed()) {
             return byIncarnation.size() + " of the first " + firstNodes + " nodes have joined";
         }
-        long wanted = Math.min(
-                Planner.COPIES, nodes.stream().filter(node -> !node.draining()).count());
-        int unserved = 0;
-        int lacking = 0;
-        for (Entry entry : entries) {
-            if (!entry.serving() && entry.giver() == Node.NONE) {
-                unserved++;
-            } else if (!entry.whole() || entry.voters().size() < wanted) {
-                lacking++;
-            }
-        }
-        if (unserved + lacking == 0) {
-            return null;
-        }
-        List<String> absent = nodes.stream()
-                .filter(node -> !node.live() && !node.draining())
-                .map(Node::name)
-                .limit(10)
-                .toList();
-        return "of " + entries.length + " shards, " + unserved + " are not served and " + lacking + " lack a copy"
-                + (absent.isEmpty() ? "" : "; absent nodes: " + String.join(", ", absent));
+        List<String> troubles = Health.of(layout).troubles();
+        return troubles.isEmpty() ? null : String.join("; ", troubles);
     }
 
     /** Whether it is {@link #ready}, and nothing is left to move. */
@@ -291,7 +320,7 @@ public final class Placer {
 
     private int idOf(String name) {
         return byName.computeIfAbsent(name, _ -> {
-            nodes.add(new Node(nodes.size(), name, "", 0, 0, false, 0));
+            nodes.add(new Node(nodes.size(), name, "", 0, 0, false, Node.Condition.SOUND, 0));
             return nodes.size() - 1;
         });
     }

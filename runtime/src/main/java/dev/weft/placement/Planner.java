@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * One round of planning. It gives every shard a primary, and then starts the most urgent kind of move that is left:
@@ -28,7 +29,9 @@ final class Planner {
     private final List<Node> nodes;
     private final Entry[] entries;
     private final Draft draft;
+    private final Placer.Rules rules;
     private final int wanted;
+    private final long leastSpread;
     private final int[] transfers;
     private final int[] machineOf;
 
@@ -37,7 +40,8 @@ final class Planner {
 
     private final long machines;
 
-    Planner(List<Node> nodes, Draft draft) {
+    Planner(List<Node> nodes, Draft draft, Placer.Rules rules) {
+        this.rules = rules;
         this.nodes = nodes;
         this.draft = draft;
         entries = draft.entries();
@@ -46,18 +50,23 @@ final class Planner {
                 .mapToInt(node -> machineIds.computeIfAbsent(node.machine(), _ -> machineIds.size()))
                 .toArray();
         wanted = copiesWanted(nodes);
+        leastSpread = rules == Placer.Rules.PRESENT ? leastSpread(nodes) : 0;
         transfers = new int[nodes.size()];
         Arrays.stream(entries).forEach(this::countTransfer);
         lightest = new TreeSet<>(Comparator.<Integer>comparingInt(draft::copies).thenComparingInt(id -> id));
         nodes.stream().filter(Node::open).forEach(node -> lightest.add(node.id()));
-        machines =
-                nodes.stream().filter(Node::open).map(Node::machine).distinct().count();
+        machines = Node.machines(nodes, Node::open);
     }
 
     /** An absent node counts, as it is expected back. Draining never leaves a shard with one copy. */
-    private static int copiesWanted(List<Node> nodes) {
+    static int copiesWanted(List<Node> nodes) {
         long staying = nodes.stream().filter(node -> !node.draining()).count();
         return Math.clamp(staying, Entry.quorum(nodes.size()), COPIES);
+    }
+
+    /** On how many machines a drain must leave each shard. Here too an absent node counts. */
+    static long leastSpread(List<Node> nodes) {
+        return Math.min(2, Node.machines(nodes, node -> !node.draining()));
     }
 
     void plan() {
@@ -91,10 +100,15 @@ final class Planner {
         int salvaged = 0;
         for (int shard = 0; shard < entries.length; shard++) {
             Entry entry = entries[shard];
-            if (entry.serving() || entry.giver() != Node.NONE) {
+            IntList voters = live(entry.voters());
+            boolean canSave = voters.size() >= Entry.quorum(entry.voters().size()) || rules != Placer.Rules.PRESENT;
+            if ((entry.serving() && canSave) || entry.giver() != Node.NONE) {
                 continue;
             }
-            IntList voters = live(entry.voters());
+            // Recovery then hears that copy too, and takes the newest. A fourth voter is dropped afterwards.
+            if (entry.spare() != Node.NONE && !voters.contains(entry.spare())) {
+                voters = with(voters, entry.spare());
+            }
             while (voters.size() < Entry.quorum(wanted)) {
                 int added = newcomer(voters, 0, Integer.MAX_VALUE, voters);
                 if (added == Node.NONE) {
@@ -124,14 +138,23 @@ final class Planner {
     private void repair(int shard) {
         Entry entry = entries[shard];
         IntList voters = entry.voters();
-        IntList live = live(voters);
-        if (live.size() < Entry.quorum(voters.size())) {
-            add(shard, live, 0, Integer.MAX_VALUE);
+        // A primary cannot leave the voters, so one whose disk has failed hands over first.
+        IntList sound = those(voters, node -> node.sound() || node.id() == entry.primary());
+        if (!nodes.get(entry.primary()).sound() && entry.serving() && handOver(shard)) {
+            return;
+        }
+        if (sound.size() < Entry.quorum(voters.size())) {
+            add(shard, sound, 0, Integer.MAX_VALUE);
         } else if (!entry.serving()) {
             return;
-        } else if (live.size() < voters.size()) {
-            // Dropping the dead voter needs no copying, and then recovery never has to wait for it.
-            set(shard, entry.withTarget(live));
+        } else if (sound.size() < voters.size()) {
+            // Dropping such a voter needs no copying, and then recovery never has to wait for it.
+            set(shard, entry.withTarget(sound));
+        } else if (voters.size() > COPIES) {
+            set(
+                    shard,
+                    entry.withTarget(
+                            without(voters, without(voters, entry.primary()).getInt(0))));
         } else if (voters.size() < wanted) {
             add(shard, voters, 0, Integer.MAX_VALUE);
         } else {
@@ -139,16 +162,21 @@ final class Planner {
         }
     }
 
+    /** Returns whether an open voter can take over. */
+    private boolean handOver(int shard) {
+        int successor = fewestPrimaries(entries[shard].voters());
+        if (nodes.get(successor).open()) {
+            set(shard, entries[shard].withSuccessor(successor));
+        }
+        return nodes.get(successor).open();
+    }
+
     /** Takes the shard off a draining node, or a copy off a machine that has two. */
     private void relieve(int shard) {
         Entry entry = entries[shard];
         IntList voters = entry.voters();
-        if (nodes.get(entry.primary()).draining()) {
-            int successor = fewestPrimaries(voters);
-            if (nodes.get(successor).open()) {
-                set(shard, entry.withSuccessor(successor));
-                return;
-            }
+        if (nodes.get(entry.primary()).draining() && handOver(shard)) {
+            return;
         }
         int spread = spread(voters);
         for (int voter : voters) {
@@ -157,12 +185,13 @@ final class Planner {
                 continue;
             }
             IntList rest = without(voters, voter);
-            if (draining && voters.size() > wanted) {
+            boolean restIsSpread = spread(rest) >= Math.min(leastSpread, spread);
+            if (draining && voters.size() > wanted && restIsSpread) {
                 set(shard, entry.withTarget(rest));
                 return;
             }
             if ((draining || spread(rest) == spread)
-                    && add(shard, rest, draining ? 0 : spread + 1, Integer.MAX_VALUE)) {
+                    && add(shard, rest, !draining ? spread + 1 : restIsSpread ? 0 : spread, Integer.MAX_VALUE)) {
                 return;
             }
         }
@@ -214,7 +243,9 @@ final class Planner {
             if (load > maxLoad || (best != Node.NONE && (load > draft.copies(best) || ++searched > PARTNER_SEARCH))) {
                 break;
             }
-            if (barred.contains(node) || (needsNewMachine && onMachineOf(kept, node))) {
+            if (barred.contains(node)
+                    || nodes.get(node).is(Node.Condition.NO_ROOM)
+                    || (needsNewMachine && onMachineOf(kept, node))) {
                 continue;
             }
             int rank = (transfers[node] < TRANSFERS ? 2 : 0) + (draft.partners(kept, node) ? 1 : 0);
@@ -274,13 +305,17 @@ final class Planner {
         return spread;
     }
 
-    /** Every round asks this for every shard, so it makes nothing when all are live. */
     private IntList live(IntList ids) {
-        IntList live = ids;
+        return those(ids, Node::live);
+    }
+
+    /** Every round asks this for every shard, so it makes no list when all are kept. */
+    private IntList those(IntList ids, Predicate<Node> keeps) {
+        IntList kept = ids;
         for (int i = 0; i < ids.size(); i++) {
-            live = nodes.get(ids.getInt(i)).live() ? live : without(live, ids.getInt(i));
+            kept = keeps.test(nodes.get(ids.getInt(i))) ? kept : without(kept, ids.getInt(i));
         }
-        return live;
+        return kept;
     }
 
     private static IntList without(IntList ids, int removed) {

@@ -9,10 +9,10 @@ import dev.weft.wire.Writable;
  *
  * @param revision the {@link Entry#revision} that the news is about
  * @param node the voter that should lead instead, or {@link Node#NONE}
- * @param stamp for {@link Kind#REACHED}, and otherwise 0
+ * @param stamp for the kinds from {@link Kind#REACHED} on, and otherwise 0
  */
 public record Report(int shard, long revision, Kind kind, int node, long stamp) implements Writable {
-    /** All but {@link #HAND_OVER_STUCK} come from the primary. The order is part of the wire format. */
+    /** They come from the primary, unless they say otherwise. The order is part of the wire format. */
     public enum Kind {
         /** It serves. */
         SERVING,
@@ -29,11 +29,23 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         /** From the giver: the new primary has not taken over in time. */
         HAND_OVER_STUCK,
         /** It has the only copy, and has saved up to the stamp. */
-        REACHED
+        REACHED,
+        /** From a node that is no voter, while the shard is recovering: it has a copy with that stamp. */
+        SPARE_COPY,
+        /** From any node, about no shard: the stamp stands for its {@link Node.Condition}. */
+        CONDITION;
+
+        private boolean hasStamp() {
+            return compareTo(REACHED) >= 0;
+        }
     }
 
     public Report(int shard, long revision, Kind kind, int node) {
         this(shard, revision, kind, node, 0);
+    }
+
+    public static Report of(Node.Condition condition) {
+        return new Report(0, 0, Kind.CONDITION, Node.NONE, condition.ordinal());
     }
 
     /** Whether calls may be waiting for what one of the message's reports asks. A malformed one asks nothing. */
@@ -59,14 +71,14 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
             throw new IllegalArgumentException("malformed input: a shard report of kind " + kind);
         }
         Kind known = Kind.values()[kind];
-        return new Report(shard, revision, known, in.count() - 1, known == Kind.REACHED ? in.varint() : 0);
+        return new Report(shard, revision, known, in.count() - 1, known.hasStamp() ? in.varint() : 0);
     }
 
     @Override
     @SuppressWarnings("EnumOrdinal")
     public void write(Out out) {
         out.varint(shard).varint(revision).u8(kind.ordinal()).varint(node + 1L);
-        if (kind == Kind.REACHED) {
+        if (kind.hasStamp()) {
             out.varint(stamp);
         }
     }

@@ -27,6 +27,11 @@ public interface ShardMap {
         return false;
     }
 
+    /** Whether an operator is emptying that incarnation's node. */
+    default boolean isDraining(long incarnation) {
+        return false;
+    }
+
     /** Whether the shard is recovering from a loss of data or of the map, so that its history may not be the one known here. */
     default boolean doubted(int shard) {
         return false;

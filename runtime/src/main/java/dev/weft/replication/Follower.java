@@ -51,7 +51,11 @@ final class Follower {
     }
 
     void receive(Item item, long number, byte[] body, int offset, int length) {
-        if (length > 0 && item != Item.NOTE && site.store.full()) {
+        boolean outgrowsMemory = item == Item.CHUNK && !site.store.hasMemoryToSpare();
+        if (outgrowsMemory) {
+            site.condition.refusedACopy();
+        }
+        if (outgrowsMemory || (length > 0 && item != Item.NOTE && site.store.full())) {
             answer(Item.NO_ROOM, 0);
             replica.seal();
             return;

@@ -68,6 +68,16 @@ final class Leader implements Flusher.Copies {
 
     private Phase phase;
     private Entry entry;
+    private Layout layout = Layout.EMPTY;
+
+    /** Whether the sound nodes among the voters, and among the target, are on two machines. A save then needs both. */
+    private boolean votersAreApart;
+
+    private boolean targetIsApart;
+
+    /** The entry for which {@link Kind#REACHED} was last reported. */
+    private @Nullable Entry reachedFor;
+
     private boolean stable;
     private byte @Nullable [] note;
     private int betterCopy = Node.NONE;
@@ -117,8 +127,17 @@ final class Leader implements Flusher.Copies {
         return phase == Phase.SERVING;
     }
 
-    long saved() {
-        return saved;
+    /**
+     * The highest stamp of that term that counts as saved. After an accepted loss nobody knows where the earlier terms
+     * ended, and calling their records lost would undo saved writes of other shards.
+     */
+    long saved(int inTerm) {
+        if (inTerm == term) {
+            return saved;
+        }
+        return inTerm < entry.salvagedBefore()
+                ? Stamp.of(inTerm + 1, 0) - 1
+                : replica.cuts().last(inTerm);
     }
 
     boolean congested() {
@@ -131,6 +150,9 @@ final class Leader implements Flusher.Copies {
         boolean revised = now.revision() != entry.revision();
         boolean newVoters = now.lineup() != entry.lineup();
         entry = now;
+        this.layout = layout;
+        votersAreApart = layout.soundMachines(now.voters()) > 1;
+        targetIsApart = layout.soundMachines(now.target()) > 1;
         stable = view.stableEpoch() >= now.fence();
         boolean balancing =
                 now.successor() != Node.NONE && !layout.nodes().get(self).draining();
@@ -348,6 +370,7 @@ final class Leader implements Flusher.Copies {
             }
             if (feed.caughtUp()
                     && entry.voters().contains(feed.node)
+                    && !(votersAreApart && shareAMachine(self, feed.node))
                     && (first == null
                             || BackupSpeed.isClearlyLess(feed.expectedNanos(now), first.expectedNanos(now)))) {
                 first = feed;
@@ -387,9 +410,9 @@ final class Leader implements Flusher.Copies {
     }
 
     private long savable() {
-        long stamp = quorumStamp(entry.voters());
+        long stamp = quorumStamp(entry.voters(), votersAreApart);
         if (moveFloor != NOT_YET && !entry.target().isEmpty()) {
-            stamp = Math.min(stamp, quorumStamp(entry.target()));
+            stamp = Math.min(stamp, quorumStamp(entry.target(), targetIsApart));
         }
         for (int i = 0; i < feeds.size(); i++) {
             if (feeds.get(i).owesLineup()) {
@@ -414,15 +437,20 @@ final class Leader implements Flusher.Copies {
     }
 
     /** The highest stamp that a quorum of those nodes have on disk. */
-    private long quorumStamp(IntList nodes) {
-        long first = 0;
-        long second = 0;
-        for (int i = 0; i < nodes.size(); i++) {
-            long stamp = onDisk(nodes.getInt(i));
-            second = Math.max(second, Math.min(first, stamp));
-            first = Math.max(first, stamp);
+    private long quorumStamp(IntList nodes, boolean onTwoMachines) {
+        long best = nodes.size() == 1 ? onDisk(nodes.getInt(0)) : 0;
+        for (int i = 1; i < nodes.size(); i++) {
+            for (int j = 0; j < i; j++) {
+                if (!onTwoMachines || !shareAMachine(nodes.getInt(i), nodes.getInt(j))) {
+                    best = Math.max(best, Math.min(onDisk(nodes.getInt(i)), onDisk(nodes.getInt(j))));
+                }
+            }
         }
-        return Entry.quorum(nodes.size()) == 1 ? first : second;
+        return best;
+    }
+
+    private boolean shareAMachine(int one, int other) {
+        return layout.node(one).machine().equals(layout.node(other).machine());
     }
 
     private long onDisk(int node) {
@@ -475,6 +503,10 @@ final class Leader implements Flusher.Copies {
         if (!serving() || !entry.serving() || reported) {
             return;
         }
+        if (isOnlyWitness() && entry != reachedFor) {
+            reachedFor = entry;
+            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, saved));
+        }
         if (site.store.full()) {
             // A primary must apply every write, so only as a backup can it stop filling its memory.
             feeds.stream()
@@ -485,9 +517,6 @@ final class Leader implements Flusher.Copies {
             report(Kind.MOVE_STUCK, Node.NONE);
         } else if (paceNanos > 0) {
             reportNews();
-        } else if (entry.still() && isOnlyWitness()) {
-            reported = true;
-            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, saved));
         }
         if (!entry.still()) {
             site.tickSoon();

@@ -120,6 +120,7 @@ public final class Replicator implements Shards {
         replica.wrote(change);
         Objects.requireNonNull(replica.leader).wrote(change);
         change.clear();
+        site.condition.lookSoon();
         return replica.stamp();
     }
 
@@ -138,8 +139,7 @@ public final class Replicator implements Shards {
 
     @Override
     public long saved(int shard, int term) {
-        Leader leader = leader(shard);
-        return term == leader.term ? leader.saved() : served(shard).cuts().last(term);
+        return leader(shard).saved(term);
     }
 
     @Override
@@ -160,6 +160,11 @@ public final class Replicator implements Shards {
     @Override
     public List<Ref> refs(int shard, byte[] prefix, int part, int parts) {
         return served(shard).copy().refs(prefix, part, parts);
+    }
+
+    @Override
+    public List<Ref> refsWithTrailer(int shard, int part, int parts) {
+        return served(shard).copy().refsWithTrailer(part, parts);
     }
 
     @Override
@@ -213,6 +218,7 @@ public final class Replicator implements Shards {
             replica.seal();
         }
         givings.clear();
+        site.condition.mapSays(null);
         site.outbox.clear();
     }
 
@@ -253,6 +259,18 @@ public final class Replicator implements Shards {
                 replica.leader.update(layout, view);
             }
         }
+        held.forEach(this::offerIfSpare);
+        site.condition.mapSays(layout.node(self).condition());
+    }
+
+    /** Should the voters' disks turn out to be lost, this copy may be the best that is left. */
+    private void offerIfSpare(Replica replica) {
+        Entry entry = layout.entry(replica.shard);
+        if (layout.isRecovering(replica.shard)
+                && !entry.voters().contains(self)
+                && replica.stamp() > entry.spareStamp()) {
+            site.outbox.report(new Report(replica.shard, 0, Report.Kind.SPARE_COPY, Node.NONE, replica.stamp()));
+        }
     }
 
     /** Applying a view with a later term is what seals a copy against the earlier ones. */
@@ -281,7 +299,7 @@ public final class Replicator implements Shards {
     /** A copy that no longer counts is kept until the shard is whole without it, in case an operator needs it. */
     private boolean dropIfMoved(Replica replica) {
         Entry entry = layout.entry(replica.shard);
-        boolean moved = !entry.involves(self) && entry.serving() && entry.whole();
+        boolean moved = !entry.involves(self) && entry.serving() && entry.whole() && !layout.lacksQuorum(replica.shard);
         if (moved) {
             replicas[replica.shard] = null;
             site.store.drop(replica.shard);
@@ -295,6 +313,7 @@ public final class Replicator implements Shards {
             site.store.fetchExpected();
         }
         deliver(from, message, false);
+        site.condition.lookSoon();
     }
 
     /** A dry run only tells the store which records are coming. */

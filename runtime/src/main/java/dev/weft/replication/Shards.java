@@ -61,6 +61,11 @@ public interface Shards {
         return part == 0 ? refs(shard, prefix) : List.of();
     }
 
+    /** As {@link #refs}, for the values whose last four bytes are not all zero. */
+    default List<Ref> refsWithTrailer(int shard, int part, int parts) {
+        return List.of();
+    }
+
     boolean isEmpty(int shard);
 
     /** What all the copies here, served or not, take outside the heap. */

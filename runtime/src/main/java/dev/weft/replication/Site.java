@@ -14,6 +14,7 @@ final class Site {
     final Store store;
     final ItemBatcher outbox;
     final FlushTimer flushTimer;
+    final ConditionWatch condition;
     final DiskQueue diskQueue = new DiskQueue();
 
     private Shards.@Nullable Listener listener;
@@ -27,6 +28,7 @@ final class Site {
         this.store = store;
         this.outbox = outbox;
         this.flushTimer = new FlushTimer(loop);
+        this.condition = new ConditionWatch(loop, store, outbox::report);
         this.tick = tick;
     }
 

@@ -74,6 +74,9 @@ public interface Store {
     /** What it has taken outside the heap, for its small values. */
     long offHeapBytes();
 
+    /** Whether its values leave memory for more than their own growth, outside the heap and in it. */
+    boolean hasMemoryToSpare();
+
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
 
@@ -112,6 +115,9 @@ public interface Store {
 
         /** One of that many shares of {@link #refs}. A key is always in the same share, however the copy changes. */
         List<Ref> refs(byte[] prefix, int part, int parts);
+
+        /** As {@link #refs}, for the values whose last four bytes are not all zero. */
+        List<Ref> refsWithTrailer(int part, int parts);
 
         /** How many values it has. */
         long size();

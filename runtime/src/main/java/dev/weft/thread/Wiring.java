@@ -66,6 +66,7 @@ import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.resident.VersionSweep;
 import dev.weft.thread.save.ChangeWatcher;
 import dev.weft.thread.save.ContainerUpdates;
 import dev.weft.thread.save.Restorer;
@@ -95,6 +96,7 @@ final class Wiring implements Upcalls {
     final SaveTracker saveTracker;
     final ResidentObjects residents;
     final Loans loans;
+    private final VersionSweep sweep;
     final Origin origin;
     final Interrupts interrupts;
 
@@ -134,9 +136,10 @@ final class Wiring implements Upcalls {
         causality = new Causality(local, saveTracker, notices, this::repair);
 
         exports = new BackupExports(local);
-        ShardWriter writer = new ShardWriter(local, exports, causality);
+        ShardWriter writer = new ShardWriter(local, exports, causality, this::sweepSoon);
         residents = new ResidentObjects(local, app, saveTracker, causality, this::giveBack);
         loans = new Loans(local, residents, causality, writer, this::reportToBarrier);
+        sweep = new VersionSweep(local, saveTracker, residents, loans, writer);
 
         QueueReports queueReports = new QueueReports(loop, (to, report) -> local.send(to, Links.Lane.URGENT, report));
         Meters meters = new Meters(local, segments, residents, queueReports, this::timers);
@@ -228,6 +231,7 @@ final class Wiring implements Upcalls {
         loans.serving(shard, note);
         saveTracker.advanced(shard);
         wakeUps.serving(shard);
+        sweep.include(shard);
         local.wakeStalled();
     }
 
@@ -380,6 +384,10 @@ final class Wiring implements Upcalls {
     @Override
     public void updateBrokenOff(Frame frame, ContainerUpdate update) {
         updates.brokenOff(frame, update);
+    }
+
+    private void sweepSoon(int shard) {
+        sweep.include(shard);
     }
 
     private void repair(ResidentObject resident) {

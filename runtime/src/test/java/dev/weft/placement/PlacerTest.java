@@ -147,6 +147,79 @@ class PlacerTest {
         assertThat(placer.layout().loads()).containsOnly(new Layout.Load(24, 8));
     }
 
+    /** Shows storage/01, which is operator/01. */
+    @Test
+    void itIsNotReadyUntilAMachineThatHasReturnedHasItsCopies() {
+        start(6, 3, 48);
+        IntStream.of(0, 3).forEach(this::evict);
+        settle();
+        assertThat(placer.ready()).isTrue();
+        IntStream.of(0, 3).forEach(this::join);
+        placer.commit(++epoch);
+        assertThat(placer.whyNotReady()).isEqualTo("48 shards have two copies on one machine");
+        assertThat(Health.of(placer.layout()).fullyCopied()).isZero();
+    }
+
+    /** Shows storage/05. */
+    @Test
+    void aShardThatHasDroppedItsDeadVoterIsNotFullyCopied() {
+        start(3, 3, 9);
+        evict(0);
+        settle();
+        assertThat(Health.of(placer.layout()))
+                .extracting(Health::served, Health::fullyCopied)
+                .containsExactly(9, 0);
+    }
+
+    /** Shows tools/08. */
+    @Test
+    void aDrainKeepsASecondMachineWhileAnAbsentOneIsExpectedBack() {
+        start(7, 3, 21);
+        IntStream.of(1, 4).forEach(this::evict);
+        settle();
+        assertThat(DrainRules.whyNot(placer.layout(), List.of("n2"))).isNull();
+        assertThat(DrainRules.whyNot(placer.layout(), List.of("n2", "n5"))).contains("n1, n4");
+
+        List.of("n2", "n5").forEach(name -> placer.drain(name, true));
+        settle();
+        assertThat(IntStream.range(0, 21))
+                .allMatch(shard -> placer.layout()
+                                .soundMachines(placer.layout().entry(shard).voters())
+                        == 2);
+    }
+
+    @Test
+    void aDrainOfTwoMachinesOfThreeIsRefused() {
+        start(7, 3, 21);
+        assertThat(DrainRules.whyNot(placer.layout(), List.of("n1", "n4", "n2", "n5")))
+                .contains("one machine");
+    }
+
+    /** Shows operator/11. */
+    @Test
+    void aDrainThatWouldWaitForADeadNodeNamesIt() {
+        start(4, 4, 8);
+        evict(3);
+        settle();
+        assertThat(DrainRules.whyNot(placer.layout(), List.of("n0"))).contains("n3");
+        assertThat(DrainRules.whyNot(placer.layout(), List.of("n3"))).isNull();
+        assertThat(DrainRules.whyNot(placer.layout(), List.of("n0", "n3"))).isNull();
+    }
+
+    /** The reports that follow it in such a log name the revision that it made. */
+    @Test
+    void aLoneCopysReportRaisesTheRevisionOnlyInALogOfFormat2() {
+        start(1, 1, 1);
+        long revision = placer.layout().entry(0).revision();
+        report(0, revision, Report.Kind.REACHED);
+        placer.commit(++epoch);
+        assertThat(placer.layout().entry(0).revision()).isEqualTo(revision);
+        placer.replayFormat2();
+        report(0, revision, Report.Kind.REACHED);
+        placer.commit(++epoch);
+        assertThat(placer.layout().entry(0).revision()).isEqualTo(epoch);
+    }
+
     @Test
     void fourThousandNodesLoseAMachineAndGetItBack() {
         start(4000, 1000, 32_000);

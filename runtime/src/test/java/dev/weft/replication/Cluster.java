@@ -33,6 +33,15 @@ final class Cluster {
         writeForEver();
     }
 
+    /** The nodes, in the order of their shard's voters. */
+    List<FakeNode> voters(int shard) {
+        return entry(shard)
+                .voters()
+                .intStream()
+                .mapToObj(id -> nodes.get(index(id)))
+                .toList();
+    }
+
     void add(String machine) {
         nodes.add(start("n" + nodes.size(), machine, new MemoryDisk()));
     }

@@ -5,7 +5,6 @@ import dev.weft.loop.ThreadlessLoop;
 import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
 import dev.weft.placement.Layout;
-import dev.weft.store.Store;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.log.LogStore;
 import dev.weft.wire.In;
@@ -26,7 +25,7 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     final String name;
     final String machine;
     final MemoryDisk disk;
-    final Store store;
+    final LogStore store;
     final Shards shards;
 
     private final Timeline time;

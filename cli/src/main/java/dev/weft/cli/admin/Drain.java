@@ -6,9 +6,13 @@ import dev.weft.local.UserError;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
+import dev.weft.placement.DrainRules;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Empties nodes. A node's shards leave first, but objects in use stay on it until they fall idle, and so do the threads
@@ -32,18 +36,13 @@ final class Drain {
         this.deadline = deadline;
     }
 
-    /** Returns when the nodes can be stopped without failing a thread, and every shard has all its copies. */
-    void run(List<String> nodes) throws InterruptedException {
-        ClusterStatus before = admin.status(Tool.ANSWER_LIMIT);
-        long staying = nodes(before).stream()
-                .filter(node ->
-                        !node.draining() && !nodes.contains(node.profile().name()))
-                .count();
-        if (staying < 2) {
-            throw new UserError("every object needs two copies, and only " + staying + " other nodes would take them;"
-                    + " add nodes first");
-        }
+    void begin(List<String> nodes) {
+        requireRoom(admin, nodes);
         nodes.forEach(node -> admin.drain(node, Tool.ANSWER_LIMIT));
+    }
+
+    /** Returns when the nodes can be stopped without failing a thread, and every shard has all its copies. */
+    void await(List<String> nodes) throws InterruptedException {
         long due = System.nanoTime() + deadline.toNanos();
         // Twice, since a caller with an old view may have been on its way at the first.
         for (int emptyPolls = 0; ; Thread.sleep(POLL)) {
@@ -59,6 +58,21 @@ final class Drain {
                         + "; `weft status` shows how far the drain is");
             }
         }
+    }
+
+    static void requireRoom(Admin admin, List<String> nodes) {
+        String why = DrainRules.whyNot(admin.view(Tool.ANSWER_LIMIT).shards(), nodes);
+        if (why != null) {
+            throw new UserError(why);
+        }
+    }
+
+    /** Whether copies are left to move, and none can. */
+    private boolean lacksMemory() {
+        Layout layout = admin.view(Tool.ANSWER_LIMIT).shards();
+        return layout.nodes().stream().anyMatch(node -> node.is(Node.Condition.NO_ROOM))
+                && IntStream.range(0, layout.count())
+                        .allMatch(shard -> layout.entry(shard).still());
     }
 
     /** Returns when no thread that the client started is left, or at the deadline. Nothing keeps new ones away. */
@@ -92,6 +106,11 @@ final class Drain {
                 continue;
             }
             if (node.copies() > 0) {
+                if (lacksMemory()
+                        && status.epoch() == admin.status(Tool.ANSWER_LIMIT).epoch()) {
+                    throw new UserError(name + " must not be stopped: the other nodes have no memory for its copies;"
+                            + " add nodes, or take it back with `weft drain --cancel`");
+                }
                 return Optional.of(name + " serves " + node.primaries() + " shards and holds " + node.copies());
             }
             if (isBusy(node)) {
@@ -104,7 +123,7 @@ final class Drain {
         }
         return status.shardsFullyCopied() == status.shards()
                 ? Optional.empty()
-                : Optional.of(status.shardsFullyCopied() + " of " + status.shards() + " shards have all their copies");
+                : Optional.of(String.join("; ", status.whyNotReady()));
     }
 
     static List<MemberInfo> nodes(ClusterStatus status) {

@@ -40,7 +40,9 @@ public final class DrainCommand implements Callable<Integer> {
             } else {
                 admin.status(Tool.ANSWER_LIMIT); // fails sooner than a join, if the cluster is down
                 try (Tool tool = Tool.join(config, "drain")) {
-                    new Drain(admin, tool, limit).run(nodes);
+                    Drain drain = new Drain(admin, tool, limit);
+                    drain.begin(nodes);
+                    drain.await(nodes);
                 }
                 nodes.forEach(node -> System.out.println(node + " holds nothing now, and can be stopped."));
             }

@@ -63,6 +63,8 @@ public final class RollCommand implements Callable<Integer> {
                 throw new UserError("a rolling restart needs " + LEAST_NODES + " nodes that are not drained; add some,"
                         + " or use `weft cluster down` and `weft cluster up`");
             }
+            nodes.forEach(
+                    node -> Drain.requireRoom(admin, List.of(node.profile().name())));
             List<AppCode> running =
                     cluster.installedApps().stream().map(AppCode::load).toList();
             AppCheck.run(cluster.config(), next, running).forEach(Console::say);
@@ -110,10 +112,14 @@ public final class RollCommand implements Callable<Integer> {
         String name = node.profile().name();
         try (Undo takeBack = new Undo(turn::takeBack)) {
             if (!node.draining()) {
-                takeBack.unlessUndone(() -> turn.beforeDraining(name));
+                // In one step, or the node could be taken back just before it is drained.
+                takeBack.unlessUndone(() -> {
+                    turn.beforeDraining(name);
+                    drain.begin(List.of(name));
+                });
             }
             Console.say("draining " + name);
-            drain.run(List.of(name));
+            drain.await(List.of(name));
             restart(cluster, name);
             cluster.awaitReady(RollTurn.READY_LIMIT);
         }

@@ -17,7 +17,7 @@ import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
-import dev.weft.placement.Entry;
+import dev.weft.placement.Health;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.wire.In;
@@ -116,9 +116,7 @@ final class AdminDesk {
             reasons.add(placement);
         }
         List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
-        List<Entry> shards = IntStream.range(0, view.shards().count())
-                .mapToObj(view.shards()::entry)
-                .toList();
+        Health health = Health.of(view.shards());
         return new ClusterStatus(
                 reasons.stream().limit(REASONS_SHOWN).toList(),
                 view.epoch(),
@@ -127,9 +125,9 @@ final class AdminDesk {
                 leader == null ? -1 : leader.index(),
                 controllers,
                 members,
-                shards.size(),
-                (int) shards.stream().filter(Entry::serving).count(),
-                (int) shards.stream().filter(Entry::whole).count(),
+                view.shards().count(),
+                health.served(),
+                health.fullyCopied(),
                 view.stuck(),
                 view.departures());
     }

@@ -1,8 +1,10 @@
 package dev.weft.controller.ratis;
 
+import dev.weft.config.PrivateFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +42,9 @@ final class LogReader extends BaseStateMachine {
         getLifeCycle().startAndTransition(() -> {
             super.initialize(server, group, raftStorage);
             storage.init(raftStorage);
+            // Ratis syncs its files, but not the folders that name them.
+            Path folder = raftStorage.getStorageDir().getRoot().toPath();
+            PrivateFiles.syncTree(Objects.requireNonNull(folder.getParent()));
         });
     }
 
@@ -75,6 +80,7 @@ final class LogReader extends BaseStateMachine {
         try (OutputStream out = new AtomicFileOutputStream(file.toFile())) {
             out.write(sealed);
         }
+        PrivateFiles.sync(Objects.requireNonNull(file.getParent()));
         MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), upTo));
         return upTo.getIndex();
@@ -91,7 +97,13 @@ final class LogReader extends BaseStateMachine {
     @Override
     public void reinitialize() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-        byte[] state = SeatFolders.unseal(snapshot.getFile().getPath());
+        Path file = snapshot.getFile().getPath();
+        // Ratis does not sync a snapshot that it installs, and the entries after it are useless without it.
+        Path folder = Objects.requireNonNull(file.getParent());
+        PrivateFiles.sync(file);
+        PrivateFiles.sync(folder);
+        PrivateFiles.sync(Objects.requireNonNull(folder.getParent()));
+        byte[] state = SeatFolders.unseal(file);
         seat.tell(listener -> listener.restored(state));
         getLifeCycle().startAndTransition(() -> setLastAppliedTermIndex(snapshot.getTermIndex()));
     }

@@ -9,7 +9,9 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,6 +39,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +60,7 @@ final class RatisSeat {
     private final LogReader reader = new LogReader(this);
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private final AtomicInteger handOvers = new AtomicInteger();
     private final AtomicBoolean changingVoters = new AtomicBoolean();
 
     /** Looks since the oldest proposal that no commit has followed, or 0 if there is none. */
@@ -202,7 +206,10 @@ final class RatisSeat {
      * because the election still compares the logs.
      */
     private void handOver(RaftServer.Division member) {
-        for (RaftPeer peer : member.getRaftConf().getCurrentPeers()) {
+        // A peer may agree and still not win, as when its own disk is stalled, so no peer is always first.
+        List<RaftPeer> peers = new ArrayList<>(member.getRaftConf().getCurrentPeers());
+        Collections.rotate(peers, handOvers.getAndIncrement());
+        for (RaftPeer peer : peers) {
             var request = StartLeaderElectionRequestProto.newBuilder()
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
                             .setRequestorId(member.getId().toByteString())
@@ -223,7 +230,7 @@ final class RatisSeat {
                     log.warn("Handed over the lead: this controller's disk or loop was stalled");
                     return;
                 }
-            } catch (IOException e) {
+            } catch (IOException | StatusRuntimeException e) {
                 log.debug("{} cannot take over: {}", peer, e.toString());
             }
         }

@@ -1,5 +1,6 @@
 package dev.weft.controller.ratis;
 
+import dev.weft.config.PrivateFiles;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.Saved;
@@ -50,7 +51,7 @@ final class SeatFolders {
 
     /** Returns the newest log, and deletes the others. No seat may be open. */
     Saved keepNewest() throws IOException {
-        Files.createDirectories(root);
+        PrivateFiles.createFolder(root);
         List<Path> seats = list(root);
         Saved newest = Saved.NONE;
         Path kept = null;

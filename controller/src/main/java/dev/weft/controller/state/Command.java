@@ -31,6 +31,7 @@ public sealed interface Command extends Writable {
             case 11 -> new GoOnFrom(in.varint(), in.count());
             case 12 -> new StabilizeUpTo(in.varint(), in.varint());
             case 13 -> Restore.read(in);
+            case 14 -> new ReplayFormat2();
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -126,6 +127,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             next.write(out.u8(13).varint(epoch).varint(term));
+        }
+    }
+
+    /** Stands first in each entry that was read in format 1 or 2, whose shards were placed by other rules. */
+    record ReplayFormat2() implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(14);
         }
     }
 

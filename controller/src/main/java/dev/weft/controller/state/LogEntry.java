@@ -4,6 +4,7 @@ import dev.weft.membership.protocol.Encodings;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One entry of the replicated log. An era's log starts with a {@link Start}. */
@@ -13,8 +14,15 @@ public sealed interface LogEntry extends Writable {
 
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);
-        checkFormat(in);
-        return in.bool() ? new Start(in.bytes()) : new Batch(Encodings.list(in, Command::read));
+        int format = checkFormat(in);
+        if (in.bool()) {
+            return new Start(in.bytes());
+        }
+        List<Command> commands = new ArrayList<>(Encodings.list(in, Command::read));
+        if (format < 3) {
+            commands.addFirst(new Command.ReplayFormat2());
+        }
+        return new Batch(commands);
     }
 
     /** Returns it. */

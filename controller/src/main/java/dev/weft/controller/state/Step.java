@@ -98,6 +98,7 @@ final class Step {
                     return Restoration.OVERTAKEN;
                 }
             }
+            case Command.ReplayFormat2 _ -> state.placer.replayFormat2();
             case Command.GoOnFrom earlier -> goOnFrom(earlier);
             case Command.Receipt receipt -> receipts.put(receipt.id(), apply(receipt.command()));
         }

@@ -27,11 +27,7 @@ public final class FolderDisk implements Disk, Closeable {
 
     public FolderDisk(Path folder) throws IOException {
         this.folder = folder;
-        boolean existed = Files.isDirectory(folder);
         PrivateFiles.claimFolder(folder);
-        if (!existed) {
-            PrivateFiles.sync(folder.toAbsolutePath().resolve(".."));
-        }
         lock = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), PrivateFiles.FILE);
         try {
             if (lock.tryLock() == null) {

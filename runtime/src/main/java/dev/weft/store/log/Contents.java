@@ -33,6 +33,14 @@ final class Contents {
         return Collections.unmodifiableMap(copies);
     }
 
+    /** About what the keys and values take, those of staged copies too. */
+    long bytes() {
+        return copies.values().stream().mapToLong(copy -> copy.table.bytes()).sum()
+                + staged.values().stream()
+                        .mapToLong(image -> image.table.bytes())
+                        .sum();
+    }
+
     /** With null, the shard has no copy. */
     void setCopy(int shard, @Nullable CopyState copy) {
         CopyState old = copy == null ? copies.remove(shard) : copies.put(shard, copy);

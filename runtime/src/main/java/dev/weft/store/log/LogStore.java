@@ -1,5 +1,6 @@
 package dev.weft.store.log;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.store.Store;
@@ -17,6 +18,7 @@ import dev.weft.wire.In;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,8 @@ public final class LogStore implements Store, Closeable {
     private final Background writer;
     private final Background janitor;
     private final Contents contents;
+    private long offHeapLimit = Long.MAX_VALUE;
+    private long heapLimit = Long.MAX_VALUE;
     private final Log log;
     private final Compactor compactor;
     private final @Nullable Damage damage;
@@ -68,6 +72,7 @@ public final class LogStore implements Store, Closeable {
         ExecutorService janitor = thread("weft-log-files");
         try {
             LogStore store = open(loop, disk, cluster, node, writer, janitor, Sizes.DEFAULT);
+            store.limitMemory(offHeapLimit() / 10 * 9, Runtime.getRuntime().maxMemory() / 10 * 7);
             store.resources = () -> {
                 // A thread that is stuck in the disk may yet write, so then the folder stays locked.
                 if (end(writer) && end(janitor)) {
@@ -80,6 +85,14 @@ public final class LogStore implements Store, Closeable {
             disk.close();
             throw e;
         }
+    }
+
+    /** The JVM's option is 0 unless it is given, and the limit is then the heap's. */
+    private static long offHeapLimit() {
+        long given = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+        return given > 0 ? given : Runtime.getRuntime().maxMemory();
     }
 
     /** A store on any disk. Each executor runs its tasks in order, and never inside the call that hands one over. */
@@ -192,6 +205,18 @@ public final class LogStore implements Store, Closeable {
         return damage;
     }
 
+    /** Says how much its values may take before it has none {@linkplain #hasMemoryToSpare to spare}. */
+    public void limitMemory(long offHeapBytes, long heapBytes) {
+        offHeapLimit = offHeapBytes;
+        heapLimit = heapBytes;
+    }
+
+    @Override
+    public boolean hasMemoryToSpare() {
+        long offHeap = contents.pages.bytesInUse();
+        return offHeap < offHeapLimit && contents.bytes() - offHeap < heapLimit;
+    }
+
     @Override
     public long offHeapBytes() {
         return contents.pages.bytes();
@@ -282,6 +307,11 @@ public final class LogStore implements Store, Closeable {
         @Override
         public List<Ref> refs(byte[] prefix, int part, int parts) {
             return state.table.refs(prefix, part, parts);
+        }
+
+        @Override
+        public List<Ref> refsWithTrailer(int part, int parts) {
+            return state.table.refsWithTrailer(part, parts);
         }
 
         @Override

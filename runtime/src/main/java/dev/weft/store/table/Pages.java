@@ -34,6 +34,10 @@ public final class Pages {
         free.addFirst(page);
     }
 
+    public synchronized long bytesInUse() {
+        return (long) (count - free.size()) * BYTES;
+    }
+
     /** All that it has taken from the system, in use or not. */
     public synchronized long bytes() {
         return (long) count * BYTES;

@@ -7,6 +7,7 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Keys to values, by extendible hashing: the top bits of a key's hash pick a bucket, and a crowded bucket splits alone.
@@ -87,6 +88,42 @@ public final class Table {
 
     /** Those whose hashes lie in one of that many equal ranges. */
     public List<Ref> refs(byte[] prefix, int part, int parts) {
+        Out cell = new Out();
+        return refs(part, parts, address -> {
+            Slice key = key(address, cell);
+            return key.length() >= prefix.length
+                    && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix));
+        });
+    }
+
+    /** Of those, the ones whose values' last four bytes are not all zero. No large value is copied. */
+    public List<Ref> refsWithTrailer(int part, int parts) {
+        Out cell = new Out();
+        return refs(part, parts, address -> endsInNonZero(pieces(address, cell)));
+    }
+
+    private List<Slice> pieces(int address, Out cell) {
+        if (CellHeap.isLarge(address)) {
+            return cells.large(address).value().pieces();
+        }
+        Slice key = key(address, cell);
+        int keyEnd = key.offset() + key.length();
+        return List.of(Slice.read(new In(cell.array(), keyEnd, cell.size() - keyEnd)));
+    }
+
+    private static boolean endsInNonZero(List<Slice> pieces) {
+        int left = Integer.BYTES;
+        for (Slice piece : pieces.reversed()) {
+            for (int at = piece.length() - 1; at >= 0; at--) {
+                if (left-- == 0 || piece.array()[piece.offset() + at] != 0) {
+                    return left >= 0;
+                }
+            }
+        }
+        return false;
+    }
+
+    private List<Ref> refs(int part, int parts, IntPredicate keepsAddress) {
         long from = HASHES * part / parts;
         long to = HASHES * (part + 1) / parts;
         List<Ref> refs = new ArrayList<>();
@@ -95,12 +132,8 @@ public final class Table {
             Bucket bucket = bucket((int) next);
             for (long entry : bucket.inHashOrder()) {
                 long hash = entry >>> Integer.SIZE;
-                if (hash >= from && hash < to) {
-                    Slice key = key((int) entry, cell);
-                    if (key.length() >= prefix.length
-                            && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix))) {
-                        refs.add(new Ref(key.toBytes()));
-                    }
+                if (hash >= from && hash < to && keepsAddress.test((int) entry)) {
+                    refs.add(new Ref(key((int) entry, cell).toBytes()));
                 }
             }
             next = (next | ((HASHES >>> bucket.depth) - 1)) + 1;

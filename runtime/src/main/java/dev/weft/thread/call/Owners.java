@@ -7,6 +7,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.Predicate;
@@ -19,6 +20,9 @@ import java.util.function.Predicate;
 public final class Owners {
     /** How long newcomers give a contended, borrowed object to fall idle and go home. */
     private static final long COURTESY_NANOS = 50 * Limits.MILLI;
+
+    /** Calls that take less than this all end while the gate is closed. */
+    private static final long GATE_TURN_NANOS = 1_000 * Limits.MILLI;
 
     private final LocalMember local;
     private final ResidentObjects residents;
@@ -106,11 +110,26 @@ public final class Owners {
         return member == local.self || local.isGone(member) ? 0 : member;
     }
 
-    private static boolean givesWay(Route route, ResidentObject found) {
+    /** A waiter may need a newcomer to wake it, so nobody gives way to an object that has one. */
+    private boolean givesWay(Route route, ResidentObject found) {
         return found.isBorrowed()
-                && found.queueLength() > 0
                 && !found.hasWaiters()
-                && route.delayNanos() < COURTESY_NANOS;
+                && ((found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS) || isGateClosed(route.segment));
+    }
+
+    /**
+     * An object whose calls always overlap would never leave a node that is being drained. So such a node keeps newcomers
+     * out of its borrowed objects for one turn in two. A thread that is in one of them must get out, and is let through.
+     */
+    private boolean isGateClosed(ThreadSegment segment) {
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            if (frame.resident.isBorrowed()) {
+                return false;
+            }
+        }
+        return Math.floorDiv(local.loop.nanoTime(), GATE_TURN_NANOS) % 2 == 0
+                && segment.monitors.held() == null
+                && local.view().shards().isDraining(local.self);
     }
 
     private long use(Route route, ResidentObject found) {

@@ -184,6 +184,13 @@ public final class SaveTracker {
         }
     }
 
+    /** Returns whether each of the records is known to be saved or lost. If not, this member will hear of them. */
+    public boolean askUnlessDecided(Deps records) {
+        fates.followView();
+        askAbout(records);
+        return !records.any(open);
+    }
+
     void askAbout(Deps records) {
         for (int i = 0; i < records.size(); i++) {
             askIfOpen(records.shard(i), records.stamp(i));

@@ -79,6 +79,10 @@ public record History(byte[] state, Version[] versions, int versionBytes, Deps r
         return new History(state, open, bytesOf(open, open.length), recorded, storedBytes);
     }
 
+    public static boolean hasVersions(byte[] stored) {
+        return Bytes.i32(stored, stored.length - Integer.BYTES) != 0;
+    }
+
     public boolean hasVersions() {
         return versions.length > 0;
     }

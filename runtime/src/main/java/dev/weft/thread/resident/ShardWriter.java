@@ -3,6 +3,8 @@ package dev.weft.thread.resident;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
+import dev.weft.thread.change.History;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in which a record enters the log of a shard that this node serves. */
@@ -10,11 +12,14 @@ public final class ShardWriter {
     private final LocalMember local;
     private final BackupExports exports;
     private final Causality causality;
+    private final IntConsumer onVersions;
 
-    public ShardWriter(LocalMember local, BackupExports exports, Causality causality) {
+    /** @param onVersions is told of each shard that may have got a value with versions */
+    public ShardWriter(LocalMember local, BackupExports exports, Causality causality, IntConsumer onVersions) {
         this.local = local;
         this.exports = exports;
         this.causality = causality;
+        this.onVersions = onVersions;
     }
 
     /** Of a shard that is served here. */
@@ -23,14 +28,25 @@ public final class ShardWriter {
     }
 
     public long write(int shard, Ref ref, byte @Nullable [] value) {
+        if (value != null && History.hasVersions(value)) {
+            onVersions.accept(shard);
+        }
         exports.beforeWrite(shard, ref);
         long stamp = local.shards().write(shard, ref, value);
         causality.wrote(shard, ref, stamp);
         return stamp;
     }
 
+    /** Writes a history that has no versions in place of one whose versions are decided. */
+    void settle(int shard, Ref ref, History history) {
+        // Nobody depends on this record: if it is lost, the versions are decided again in the same way.
+        exports.beforeWrite(shard, ref);
+        var _ = local.shards().write(shard, ref, history.encode());
+    }
+
     /** As {@link #write}, with a patch to the stored value. */
     public long patch(int shard, Ref ref, byte[] patch) {
+        onVersions.accept(shard);
         exports.beforeWrite(shard, ref);
         long stamp = local.shards().patch(shard, ref, patch);
         causality.wrote(shard, ref, stamp);

@@ -98,6 +98,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public List<Ref> refsWithTrailer(int shard, int part, int parts) {
+        return shards.refsWithTrailer(shard, part, parts);
+    }
+
+    @Override
     public boolean isEmpty(int shard) {
         return shards.isEmpty(shard);
     }

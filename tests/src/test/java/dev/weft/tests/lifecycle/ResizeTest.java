@@ -6,7 +6,10 @@ import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ResizeTest {
@@ -30,6 +33,17 @@ class ResizeTest {
             load.send("stop");
             load.awaitSuccess();
 
+            // An object that is never idle moves too, and none of its calls fails.
+            Command crowd = cluster.run(Crowd.class, "node-3");
+            crowd.awaitLine("inside");
+            assertThat(Command.weft("drain", "node-3", "--dir", cluster.dir(), "--deadline", 30)
+                            .awaitSuccess())
+                    .doesNotContain("the deadline has passed");
+            crowd.send("stop");
+            crowd.awaitSuccess();
+            Command.weft("drain", "node-3", "--dir", cluster.dir(), "--cancel").awaitSuccess();
+            cluster.awaitBalance(3);
+
             Command squatter = cluster.run(Lingerer.class, "node-2");
             squatter.awaitLine("inside");
             assertThat(Command.weft("drain", "node-2", "--dir", cluster.dir(), "--deadline", 1)
@@ -39,14 +53,39 @@ class ResizeTest {
         }
     }
 
+    private static Box boxOn(String node) {
+        return Stream.generate(Box::fresh)
+                .filter(box -> box.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Keeps an object on the given node in overlapping calls until a line comes in. */
+    static class Crowd {
+        private static volatile boolean stopped;
+
+        public static void main(String[] args) throws Exception {
+            Box box = boxOn(args[0]);
+            var callers = Promises.startMany(16, () -> {
+                while (!stopped) {
+                    box.call(() -> {
+                        Thread.sleep(ThreadLocalRandom.current().nextInt(50, 150));
+                        return 0;
+                    });
+                }
+                return 0;
+            });
+            System.out.println("inside");
+            IO.readln();
+            stopped = true;
+            Promises.joinAll(callers);
+        }
+    }
+
     /** Waits inside an object on the given node until a line comes in. */
     static class Lingerer {
         public static void main(String[] args) throws Exception {
-            Box box = Box.fresh();
-            while (!box.node().equals(args[0])) {
-                box = Box.fresh();
-            }
-            Box chosen = box;
+            Box chosen = boxOn(args[0]);
             LogicalThread<Long> waiter = Weft.start(() -> chosen.locked(() -> {
                 chosen.add(1);
                 return chosen.awaitCount(2);

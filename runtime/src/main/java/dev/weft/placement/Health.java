@@ -1,0 +1,63 @@
+package dev.weft.placement;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What every report means by "served", "fully copied" and "ready". When all shards are fully copied, the loss of any one
+ * machine loses nothing, unless the cluster has no other.
+ *
+ * @param served how many shards have a primary that can save, a hand-over's pause aside
+ * @param fullyCopied how many of those have all their copies, caught up, on sound disks and on enough machines
+ * @param troubles empty if that is all of them
+ */
+public record Health(int served, int fullyCopied, List<String> troubles) {
+    private static final int NAMES_SHOWN = 10;
+
+    public static Health of(Layout layout) {
+        List<Node> nodes = layout.nodes();
+        long copies = Math.min(
+                Planner.COPIES, nodes.stream().filter(node -> !node.draining()).count());
+        long machines = Math.max(Math.min(copies, Node.machines(nodes, Node::open)), Planner.leastSpread(nodes));
+        int unserved = 0;
+        int lacking = 0;
+        int crowded = 0;
+        for (int shard = 0; shard < layout.count(); shard++) {
+            Entry entry = layout.entry(shard);
+            IntList voters = entry.voters();
+            if (layout.isRecovering(shard) || layout.lacksQuorum(shard)) {
+                unserved++;
+            } else if (!entry.whole() || voters.size() < copies || layout.sound(voters) < voters.size()) {
+                lacking++;
+            } else if (layout.soundMachines(voters) < machines) {
+                crowded++;
+            }
+        }
+        List<String> troubles = new ArrayList<>();
+        if (unserved + lacking > 0) {
+            troubles.add("of " + layout.count() + " shards, " + unserved + " are not served and " + lacking
+                    + " lack a copy");
+        }
+        if (crowded > 0) {
+            troubles.add(crowded + " shards have two copies on one machine");
+        }
+        if (!troubles.isEmpty()) {
+            name(nodes, node -> !node.live() && !node.draining(), "absent nodes", troubles);
+            name(nodes, node -> node.is(Node.Condition.DISK_FAILED), "nodes whose disks are full or fail", troubles);
+            name(nodes, node -> node.is(Node.Condition.NO_ROOM), "nodes with no memory for more copies", troubles);
+        }
+        int served = layout.count() - unserved;
+        return new Health(served, served - lacking - crowded, troubles);
+    }
+
+    private static void name(List<Node> nodes, Predicate<Node> which, String title, List<String> troubles) {
+        String names =
+                nodes.stream().filter(which).map(Node::name).limit(NAMES_SHOWN).collect(Collectors.joining(", "));
+        if (!names.isEmpty()) {
+            troubles.add(title + ": " + names);
+        }
+    }
+}

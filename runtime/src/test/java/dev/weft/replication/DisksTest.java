@@ -1,0 +1,191 @@
+package dev.weft.replication;
+
+import static dev.weft.replication.Timeline.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Ref;
+import dev.weft.placement.Health;
+import dev.weft.placement.Node;
+import dev.weft.store.disk.MemoryDisk;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Machines that are lost, disks that fail, and what an operator then does. */
+class DisksTest {
+    private Cluster cluster;
+
+    private void start(int nodes, int machines, int shards) {
+        cluster = new Cluster(1, nodes, machines, shards);
+        cluster.settleAndCheck();
+        cluster.time.run(200 * MILLI);
+    }
+
+    private IntStream shards() {
+        return IntStream.range(0, cluster.ledgers.size());
+    }
+
+    private void checkContents() {
+        cluster.writing = false;
+        cluster.await("service", () -> shards().allMatch(shard -> cluster.served(shard) && cluster.allSaved(shard)));
+        shards().forEach(shard -> cluster.ledgers.get(shard).checkContents(cluster.primary(shard)));
+    }
+
+    private void acceptDataLoss() {
+        cluster.controllers.placer.acceptDataLoss();
+        cluster.controllers.commit();
+    }
+
+    private Health health() {
+        return Health.of(cluster.controllers.placer.layout());
+    }
+
+    /** Shows storage/01, which is operator/01. */
+    @Test
+    void aSaveIsOnTwoMachinesWhereverTheCopiesAre() {
+        start(3, 2, 6);
+        long other = cluster.nodes.get(1).self();
+        cluster.nodes.get(0).stallLinks(other, 1_000 * MILLI);
+        cluster.nodes.get(2).stallLinks(other, 1_000 * MILLI);
+        cluster.time.run(500 * MILLI);
+        for (int lost : new int[] {0, 2}) {
+            cluster.crash(lost, 0);
+            cluster.restart(lost, new MemoryDisk());
+        }
+        cluster.settleAndCheck();
+    }
+
+    @Test
+    void theCopiesOnOneMachineGoOnWhenTheOtherIsLost() {
+        start(3, 2, 6);
+        cluster.crash(1, MILLI);
+        cluster.time.run(100 * MILLI);
+        checkContents();
+        assertThat(cluster.controllers.placer.whyNotReady()).contains("absent nodes: n1");
+    }
+
+    /** Shows storage/02. */
+    @Test
+    void aDiskThatHangsIsNamedAndStopsNoShardWhenTheVotersChange() {
+        start(3, 3, 6);
+        cluster.writing = false;
+        cluster.time.run(1_000 * MILLI);
+        cluster.nodes.get(2).stallDisk(200_000 * MILLI);
+        cluster.crash(0, MILLI);
+        cluster.time.run(2_000 * MILLI);
+        cluster.restartTheDead();
+        cluster.time.run(20_000 * MILLI);
+        cluster.writing = true;
+        cluster.time.run(500 * MILLI);
+        checkContents();
+        assertThat(cluster.controllers.placer.whyNotReady()).contains("disks are full or fail: n2");
+
+        cluster.time.run(200_000 * MILLI);
+        cluster.settleAndCheck();
+    }
+
+    /** Shows storage/07. */
+    @Test
+    void anAcceptedLossGoesOnFromTheCopyOfAFormerVoter() {
+        start(3, 3, 4);
+        cluster.writing = false;
+        cluster.time.run(2_000 * MILLI);
+        cluster.crash(0, 0);
+        cluster.await(
+                "dropping it",
+                () -> shards().allMatch(shard ->
+                        cluster.served(shard) && cluster.voters(shard).size() == 2));
+        List<Map<Ref, String>> kept = shards().mapToObj(this::contents).toList();
+        cluster.crash(1, 0);
+        cluster.crash(2, 0);
+        cluster.restart(1, new MemoryDisk());
+        cluster.restart(2, new MemoryDisk());
+        cluster.time.run(100 * MILLI);
+        cluster.restartTheDead();
+        cluster.time.run(1_000 * MILLI);
+        assertThat(health().served()).isZero();
+
+        cluster.ledgers.forEach(ledger -> ledger.waived = true);
+        acceptDataLoss();
+        cluster.await("service", cluster::whole);
+        assertThat(shards().mapToObj(this::contents))
+                .containsExactlyElementsOf(kept)
+                .doesNotContain(Map.of());
+    }
+
+    private Map<Ref, String> contents(int shard) {
+        Shards shards = cluster.primary(shard).shards;
+        return shards.refs(shard, new byte[0]).stream()
+                .collect(Collectors.toMap(ref -> ref, ref -> HexFormat.of().formatHex(shards.read(shard, ref))));
+    }
+
+    /** Shows storage/03, which is operator/07. */
+    @Test
+    void theShardsOfALoneSurvivorAreNotServedUntilTheLossIsAccepted() {
+        start(3, 3, 6);
+        cluster.crash(1, 0);
+        cluster.crash(2, 0);
+        cluster.time.run(1_000 * MILLI);
+        assertThat(health().served()).isZero();
+
+        cluster.ledgers.forEach(ledger -> ledger.waived = true);
+        acceptDataLoss();
+        cluster.await("service", () -> health().served() == 6 && shards().allMatch(cluster::served));
+        cluster.time.run(200 * MILLI);
+        cluster.writing = false;
+        cluster.await("saving", () -> shards().allMatch(cluster::allSaved));
+    }
+
+    /** Shows the loss in storage/06. Other shards' values may depend on these records. */
+    @Test
+    void whatAnAcceptedLossTookStillCountsAsSaved() {
+        start(3, 3, 1);
+        int term = cluster.entry(0).term();
+        long saved = cluster.primary(0).shards.saved(0, term);
+        for (int i = 0; i < 3; i++) {
+            cluster.crash(i, 0);
+            cluster.restart(i, new MemoryDisk());
+        }
+        cluster.time.run(1_000 * MILLI);
+        cluster.ledgers.getFirst().waived = true;
+        acceptDataLoss();
+        cluster.await("service", () -> cluster.served(0));
+        assertThat(cluster.primary(0).shards.saved(0, term)).isGreaterThanOrEqualTo(saved);
+    }
+
+    /** Shows storage/09. */
+    @Test
+    void aLoneNodeDoesNotServeAnOldDiskWhileItsShardIsBeingCopied() {
+        start(1, 1, 1);
+        cluster.add("second");
+        cluster.nodes.getLast().stallDisk(5_000 * MILLI);
+        cluster.await("the move", () -> !cluster.entry(0).still());
+        cluster.time.run(200 * MILLI);
+        MemoryDisk old = cluster.nodes.getFirst().disk.copy();
+        cluster.time.run(1_000 * MILLI);
+        cluster.crash(0, 0);
+        cluster.restart(0, old);
+        assertThat(cluster.time.runUntil(() -> cluster.served(0), 10_000 * MILLI))
+                .isFalse();
+    }
+
+    /** Shows stress/08. */
+    @Test
+    void nodesWithoutRoomForAThirdCopyGoOnWithTwoAndSaySo() {
+        start(4, 4, 8);
+        cluster.valueBytes = 10_000; // more than the tails hold, so a new copy is sent whole
+        cluster.time.run(3_000 * MILLI);
+        cluster.nodes.forEach(node -> node.store.limitMemory(0, 0));
+        cluster.crash(0, MILLI);
+        cluster.time.run(5_000 * MILLI);
+        checkContents();
+        assertThat(cluster.controllers.placer.layout().nodes()).anyMatch(node -> node.is(Node.Condition.NO_ROOM));
+        assertThat(cluster.controllers.placer.whyNotReady()).contains("6 lack a copy", "no memory for more copies");
+
+        cluster.nodes.forEach(node -> node.store.limitMemory(Long.MAX_VALUE, Long.MAX_VALUE));
+        cluster.settleAndCheck();
+    }
+}

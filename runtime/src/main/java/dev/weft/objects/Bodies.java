@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.inspect.Metric;
@@ -24,7 +25,9 @@ import dev.weft.values.Values;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.JdkLocks;
 import dev.weft.wire.In;
+import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -115,7 +118,7 @@ final class Bodies implements Application {
             long id = in.i64();
             Operation operation = identity.type.operation(id);
             if (operation == null) {
-                return id == TimerCalls.FIRE ? space.timers.serve(frame, in) : Messages.noSuchOperation();
+                return id == TimerCalls.FIRE ? fire(frame, identity, in) : Messages.noSuchOperation();
             }
             frame.setMethod(operation.method);
             @Nullable Object[] arguments = messages.arguments(in);
@@ -124,6 +127,7 @@ final class Bodies implements Application {
             Object result = contexts == null
                     ? operation.run(frame, arguments)
                     : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+            refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
             return reply(frame, result, operation);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
@@ -249,7 +253,42 @@ final class Bodies implements Application {
     @Override
     public void deleted(Object body) {
         Identity identity = Identity.require(body);
-
         Parts.deleted(identity);
+        Frame inside = space.threads.frame();
+        while (inside != null && inside.maybeBody() != body) {
+            inside = inside.outer;
+        }
+        if (inside != null) {
+            try {
+                identity.setDeletedAs(values.save(body));
+            } catch (RefusedError _) {
+                // Deleting it is a way to be rid of what cannot be saved.
+            }
+        }
+    }
+
+    /** In one process, what a method writes after it has deleted its object is in the new one. */
+    private void refuseLateChanges(Frame frame, Identity identity, long fields) {
+        byte[] state = identity.deletedAs();
+        long changed = state == null
+                ? 0
+                : values.compare(frame.body(), state, () -> {}).differing(fields);
+        if (changed != 0) {
+            frame.refuseResult();
+            throw new RefusedError(identity.ref + " was deleted by its own method, which then changed "
+                    + values.fieldNames(frame.body(), changed)
+                    + ". That change would be lost. Delete the object last, or"
+                    + " change the new one that Weft.get gives.");
+        }
+    }
+
+    /** A firing goes on to change the timers itself. */
+    private byte[] fire(Frame frame, Identity identity, In request) {
+        byte[] reply = space.timers.serve(frame, request);
+        if (identity.deletedAs() != null) {
+            Field timers = Objects.requireNonNull(identity.type.callbacks.timersField());
+            refuseLateChanges(frame, identity, ~(1L << SharedType.bit(timers)));
+        }
+        return reply;
     }
 }

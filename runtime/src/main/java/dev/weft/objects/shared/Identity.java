@@ -45,6 +45,9 @@ public final class Identity {
     /** Whether its constructor is running. The first save follows it, and other threads cannot enter till then. */
     private volatile boolean constructing;
 
+    /** Null unless a method that still runs in it has deleted its object: its state just then. */
+    private byte @Nullable [] deletedAs;
+
     /** Whether its load has given defaults to fields that the state lacked. */
     private boolean hasAddedFields;
 
@@ -120,6 +123,14 @@ public final class Identity {
 
     public void setConstructing(boolean running) {
         constructing = running;
+    }
+
+    public byte @Nullable [] deletedAs() {
+        return deletedAs;
+    }
+
+    public void setDeletedAs(byte[] state) {
+        deletedAs = state;
     }
 
     public boolean hasAddedFields() {

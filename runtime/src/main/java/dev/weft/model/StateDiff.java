@@ -19,6 +19,14 @@ public interface StateDiff {
      */
     byte[] save(long fields, Map<Integer, @Nullable Object> values);
 
+    /** A checksum of each of these fields as it is now, by bit number. One that cannot be saved gives 0. */
+    default Map<Integer, Long> checksums(long fields) {
+        return Map.of();
+    }
+
+    /** Empties the live fields, so that an undoing must give them new objects. */
+    default void detach(long fields) {}
+
     /** These fields, and all that have a part in common with them, now or in the saved state. */
     default long sharing(long fields) {
         return fields;

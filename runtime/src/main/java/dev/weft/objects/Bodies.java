@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,8 +199,8 @@ final class Bodies implements Application {
     }
 
     @Override
-    public boolean isPart(Object body, Object object) {
-        return Parts.partsNow(Identity.require(body)).contains(object);
+    public Predicate<Object> parts(Object body) {
+        return Parts.partsNow(Identity.require(body))::contains;
     }
 
     @Override
@@ -224,6 +225,11 @@ final class Bodies implements Application {
                     Identity.require(body).ref,
                     Metric.UNRELEASED_SAVES.key());
         }
+    }
+
+    @Override
+    public void outliving(Object body, byte[] state) {
+        Parts.outliving(Identity.require(body), state);
     }
 
     @Override

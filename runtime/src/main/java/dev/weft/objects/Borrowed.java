@@ -1,17 +1,21 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
+import dev.weft.values.reflect.Classes;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +29,30 @@ final class Borrowed implements InvocationHandler {
         this.field = field;
     }
 
-    /** The copy if it cannot be changed this way, or else a view of it that refuses changes, or else a refusal. */
+    /**
+     * The copy, or a view of it that refuses changes, or else a refusal. The use is only judged by the names of methods, so
+     * the write barrier guards any copy whose class leaves a doubt.
+     */
     static @Nullable Object guard(@Nullable Object copy, Operation field, Use use) {
-        if (copy == null || use == Use.PEEK || Immutables.isImmutable(copy)) {
+        if (copy == null || Immutables.isImmutable(copy)) {
             return copy;
         }
-        if (Immutables.holdsOnlyImmutables(copy)) {
-            if (use == Use.READ) {
-                return copy;
-            }
-            if (isCollection(field.fieldType())) {
-                return view(copy, field.fieldType(), field);
-            }
+        boolean isFlat = Immutables.holdsOnlyImmutables(copy);
+        if (use != Use.PEEK && !(isFlat && (use == Use.READ || isCollection(field.fieldType())))) {
+            throw refusal(field);
         }
-        throw refusal(field);
+        if (!isFlat || !isSafeByName(copy, use)) {
+            Parts.freezeCopy(copy, () -> refusal(field));
+        }
+        return use == Use.ANY ? view(copy, field.fieldType(), field) : copy;
+    }
+
+    /** A map's entries can change it, and so can {@code get} if it keeps them in order of use. */
+    private static boolean isSafeByName(Object copy, Use use) {
+        Class<?> type = copy.getClass();
+        return type.isArray()
+                || (copy instanceof Collection && Classes.isJdk(type))
+                || (use == Use.PEEK && (type == HashMap.class || type == ConcurrentHashMap.class));
     }
 
     private static boolean isCollection(Class<?> type) {

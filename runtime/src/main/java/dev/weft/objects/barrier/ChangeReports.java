@@ -25,6 +25,14 @@ public final class ChangeReports {
         }
     }
 
+    /** A getter keeps its result in the target. That may alter the target's bytes, and is still no change. */
+    public static void caching(Object target) {
+        Frame frame = WriteBarrier.isArmed() ? CurrentThreads.frame() : null;
+        if (frame != null) {
+            frame.caching(target);
+        }
+    }
+
     /** A view, an iterator or a wrapper changes what lies behind it. A body's own fields are reported by name. */
     private static void report(Frame frame, Object target) {
         if (Identity.of(target) != null) {

@@ -12,11 +12,15 @@ import java.net.DatagramPacket;
 import java.nio.Buffer;
 import java.util.Collection;
 import java.util.Formatter;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,8 @@ public final class PartType {
         List<Field> fields = fields(type);
         isReadOnly = Immutables.isReadOnlyCollection(type) && !Iterator.class.isAssignableFrom(type);
         isChangeable = type.isArray()
+                || Semaphore.class.isAssignableFrom(type)
+                || CountDownLatch.class.isAssignableFrom(type)
                 || (!isReadOnly && fields.stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
         backings =
                 fields.stream().filter(PartType::isBacking).map(Fields::getter).toList();
@@ -96,6 +102,26 @@ public final class PartType {
         }
         VarHandle.fullFence();
         return known && !IdentityHashes.mayHaveOne(value);
+    }
+
+    /** Whether only reflection can change the value, so that no marks or claims lead to it. */
+    public static boolean isFixed(Object value) {
+        return !of(value).isChangeable;
+    }
+
+    /** The first that passes the test, of the value and of all that a change to it goes to. */
+    public static @Nullable Object behind(Object value, Predicate<Object> test) {
+        if (test.test(value)) {
+            return value;
+        }
+        for (var getter : of(value).backings) {
+            Object backing = getter.apply(value);
+            Object found = backing == null || backing == value ? null : behind(backing, test);
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
     }
 
     boolean mayBeClaimed() {
@@ -151,14 +177,20 @@ public final class PartType {
         }
     }
 
-    /** A view never changes what it shows, so the field is final. Other collections keep their arrays to themselves. */
+    /** Collections keep their arrays and nodes to themselves, and a hash set its map. A map only caches its views. */
     private static boolean isBacking(Field field) {
         Class<?> owner = field.getDeclaringClass();
         if (owner == DatagramPacket.class || owner == Formatter.class) {
             return field.getType() == byte[].class || field.getType() == Appendable.class;
         }
-        if (owner.getClassLoader() != null || !Modifier.isFinal(field.getModifiers())) {
+        if (owner.getClassLoader() != null) {
             return false;
+        }
+        if (!Modifier.isFinal(field.getModifiers())) {
+            return owner != HashSet.class
+                    && (Collection.class.isAssignableFrom(owner) || Iterator.class.isAssignableFrom(owner))
+                    && (Collection.class.isAssignableFrom(field.getType())
+                            || Map.class.isAssignableFrom(field.getType()));
         }
         if (MemorySegment.class.isAssignableFrom(owner)) {
             return field.getType() == Object.class; // a heap segment's array

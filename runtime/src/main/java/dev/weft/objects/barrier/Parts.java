@@ -10,6 +10,7 @@ import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
+import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +83,12 @@ public final class Parts {
         }
     };
 
-    /** One body between two undoings, or one constant of a shared class. */
+    /** Names the owner of a copy that must not change. */
+    private record Copy(Supplier<RefusedError> refusal) {}
+
+    /** One body between two undoings, one constant of a shared class, or one such copy. */
     static final class Owner implements Identity.PartOwner {
-        /** A shared object's ref, or a constant's field. */
+        /** A shared object's ref, a constant's field, or a {@link Copy}. */
         private final Object name;
 
         /** Empty once the body has left the heap or been undone, and for a constant. */
@@ -209,6 +214,26 @@ public final class Parts {
         }
     }
 
+    /**
+     * A thread will go on in the body after an undoing to this state, and may hold a part that is replaced: one that the
+     * body has now, or had at that save. Each needs a claim, so that a change to it is refused.
+     */
+    public static void outliving(Identity identity, byte[] state) {
+        watch(identity);
+        Owner owner = ownerOf(identity);
+        ObjectTable saved = identity.maybeTable(state);
+        if (owner == null) {
+            return;
+        }
+        Walk walk = new Walk(owner, claimAll(identity, owner));
+        if (saved != null) {
+            saved.objects().stream()
+                    .skip(1)
+                    .filter(part -> !Immutables.isAtom(part) && CLAIMS.get(part) == null)
+                    .forEach(part -> walk.claimFrom(part, Frame.ALL_FIELDS));
+        }
+    }
+
     /** Comes before {@link #undone}, and before the body is changed. */
     public static void undoing(Identity identity) {
         Owner owner = ownerOf(identity);
@@ -235,6 +260,19 @@ public final class Parts {
     /** Nobody may change the value of this constant. */
     static void freeze(Field constant, @Nullable Object value) {
         new Walk(new Owner(constant, null), 0).claimFrom(value, 0);
+    }
+
+    /** Nobody may change this copy of another object's field. */
+    public static void freezeCopy(Object copy, Supplier<RefusedError> refusal) {
+        Walk walk = new Walk(new Owner(new Copy(refusal), null), 0);
+        Reachable.walk(copy, value -> {
+            // What has a claim already is no part of the copy, but this process's one instance of something.
+            boolean isNew = !Immutables.isAtom(value) && CLAIMS.get(value) == null;
+            if (isNew && PartType.of(value).isChangeable) {
+                walk.claim(value, 0);
+            }
+            return isNew;
+        });
     }
 
     /** Comes before the value is stored in the target, which may be a body, a part or a view of one. */
@@ -381,6 +419,9 @@ public final class Parts {
         private boolean isHeld(Claim claim, Object part) {
             Owner last = claim.owner;
             Identity identity = last.identity.get();
+            if (last.name instanceof Copy) {
+                return false;
+            }
             if (claim.walk < last.oldestWalk || identity == null) {
                 return claim.walk >= last.oldestWalk;
             }
@@ -492,7 +533,9 @@ public final class Parts {
         if (isInCodec()) {
             return true;
         }
-        throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));
+        throw owner.name instanceof Copy copy
+                ? copy.refusal.get()
+                : new RefusedError(refusal(part, owner, rival, identity, claim.fields));
     }
 
     /** The object may have attached a part again that it had before an undoing or a load. It then takes the claim over. */

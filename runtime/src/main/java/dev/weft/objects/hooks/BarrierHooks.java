@@ -6,21 +6,36 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.task.Workers;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.QueueLocks;
 import java.util.DoubleSummaryStatistics;
 import java.util.IntSummaryStatistics;
+import java.util.Iterator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Hooks} that woven code calls around whatever may change an object. They feed the write barrier. */
 public final class BarrierHooks {
+    private static final ClassValue<Boolean> EXTENDS_JDK = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return Fields.of(type).stream().anyMatch(field -> Classes.isJdk(field.getDeclaringClass()));
+        }
+    };
+
     private BarrierHooks() {}
 
     // Values that become parts
@@ -58,6 +73,13 @@ public final class BarrierHooks {
 
     // Changes
 
+    /** Before a store straight into the array of primitives that this field holds. */
+    public static void filling(Frame frame, long mask) {
+        if ((frame.filled & mask) != mask) {
+            frame.fill(mask);
+        }
+    }
+
     /** Before a store into the target. Gives what to pass to {@link #changed}. */
     public static @Nullable Object changing(@Nullable Object target) {
         return WriteBarrier.isOn() ? Stores.before(target) : target;
@@ -94,9 +116,23 @@ public final class BarrierHooks {
     /** As {@link #changing}, for a getter that stores the value, which may only be a view that it keeps at hand. */
     public static @Nullable Object changingUnlessView(Object target, @Nullable Object value) {
         if (WriteBarrier.isOn() && value != null && PartType.isViewOf(target, value)) {
+            ChangeReports.caching(target);
             return null;
         }
         return changing(target);
+    }
+
+    /** In place of {@link #changing}, for a store that only fills a cache. */
+    public static @Nullable Object caching(@Nullable Object target) {
+        if (WriteBarrier.armed != 0 && target != null) {
+            ChangeReports.caching(target);
+        }
+        return null;
+    }
+
+    /** For a getter's store into a transient field. A cache is filled once, so a store over a value is a change. */
+    public static @Nullable Object cachingIfFirst(Object target, @Nullable Object old) {
+        return old == null ? caching(target) : changingTransient(target);
     }
 
     public static void changed(@Nullable Object target) {
@@ -120,9 +156,43 @@ public final class BarrierHooks {
                 : null;
     }
 
-    /** Before a method is run on the target by reflection. A woven method has barriers of its own. */
-    public static @Nullable Object invoking(@Nullable Object target) {
-        return target != null && target.getClass().getClassLoader() == null ? changingByCall(target) : null;
+    /** As {@link #changingByCall}, for a store by reflection, which may be into a final field. */
+    public static @Nullable Object changingByReflection(@Nullable Object target) {
+        Frame frame = target != null && PartType.isFixed(target) && Identity.of(target) == null
+                ? CurrentThreads.frame()
+                : null;
+        if (frame != null) {
+            frame.reach(Frame.ALL_FIELDS); // reading a field of an immutable type has left no mark
+        }
+        return changingByCall(target);
+    }
+
+    /** Before a call on an interface of the application's, whose method the target may have from a class of the JDK's. */
+    public static @Nullable Object changingIfInherited(@Nullable Object target) {
+        return target != null && EXTENDS_JDK.get(target.getClass()) ? changingByCall(target) : null;
+    }
+
+    /** Before a {@code Method} or a {@code MethodHandle} is invoked with this argument. Place -1 has none. */
+    public static @Nullable Object invoking(Object invoked, @Nullable Object argument, int place) {
+        return IndirectCalls.before(invoked, argument, place);
+    }
+
+    /** As {@link #invoking}, for a list or an array of all the arguments. */
+    public static @Nullable Object invokingWithAll(Object handle, @Nullable Object arguments, int place) {
+        if (arguments == null) {
+            return invoking(handle, null, place);
+        }
+        Object[] all = arguments instanceof List<?> list ? list.toArray() : (Object[]) arguments;
+        Object changed = null;
+        for (int i = all.length - 1; i >= 0; i--) {
+            changed = invoking(handle, all[i], i);
+        }
+        return changed;
+    }
+
+    /** Returns what to give a collector in place of its supplier. The JDK will fill whatever that gives. */
+    public static @Nullable Supplier<?> supplying(@Nullable Supplier<?> containers) {
+        return containers == null ? null : () -> changingByCall(containers.get());
     }
 
     /** Before a call on or with a consumer of numbers. Any but the JDK's statistics has barriers of its own. */
@@ -153,28 +223,41 @@ public final class BarrierHooks {
         }
     }
 
-    // Updates inside the JDK. Each of the first three gives what to pass to the last.
+    // Updates inside the JDK. Each but the last gives what to pass to that.
 
     /** Before an update that may leave the container torn while it calls back. */
     public static @Nullable Frame updating(@Nullable Object container) {
-        return beginUpdate(container, true);
+        return container instanceof SharedObject ? null : beginUpdate(container, true, null);
     }
 
-    public static @Nullable Frame updatingHeap(@Nullable Object queue) {
-        return queue instanceof PriorityQueue || queue instanceof PriorityBlockingQueue || queue instanceof DelayQueue
-                ? beginUpdate(queue, true)
+    /** The target may be a heap, or an iterator over one. */
+    public static @Nullable Frame updatingHeap(@Nullable Object target) {
+        Object heap = target instanceof Iterator ? PartType.behind(target, BarrierHooks::isHeap) : target;
+        return isHeap(heap) ? beginUpdate(heap, true, null) : null;
+    }
+
+    /** A thread that waits for an element is not midway, and a snapshot must not wait for it. */
+    public static @Nullable Frame takingFromHeap(@Nullable Object queue) {
+        Thread taker = Thread.currentThread();
+        return queue != null && isHeap(queue)
+                ? beginUpdate(queue, true, () -> QueueLocks.isHeldBy(queue, taker))
                 : null;
+    }
+
+    private static boolean isHeap(@Nullable Object queue) {
+        return queue instanceof PriorityQueue || queue instanceof PriorityBlockingQueue || queue instanceof DelayQueue;
     }
 
     /** This map holds a lock while it calls back, which an undoing would need. */
     public static @Nullable Frame updatingEntry(@Nullable Object map) {
-        return map instanceof ConcurrentHashMap ? beginUpdate(map, false) : null;
+        return map instanceof ConcurrentHashMap ? beginUpdate(map, false, null) : null;
     }
 
-    private static @Nullable Frame beginUpdate(@Nullable Object container, boolean tears) {
+    private static @Nullable Frame beginUpdate(
+            @Nullable Object container, boolean tears, @Nullable BooleanSupplier awake) {
         Frame frame = container == null ? null : CurrentThreads.frame();
         if (frame != null && container != null) {
-            frame.beginUpdate(container, tears);
+            frame.beginUpdate(container, tears, awake);
         }
         return frame;
     }

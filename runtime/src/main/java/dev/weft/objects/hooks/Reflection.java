@@ -5,7 +5,6 @@ import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -26,12 +25,7 @@ final class Reflection {
         return switch (accessor) {
             case VarHandle handle -> !handle.coordinateTypes().isEmpty();
             case Field field -> !Modifier.isStatic(field.getModifiers());
-            case MethodHandle handle ->
-                handle.describeConstable()
-                        .map(desc -> desc instanceof DirectMethodHandleDesc direct
-                                && (direct.kind() == DirectMethodHandleDesc.Kind.GETTER
-                                        || direct.kind() == DirectMethodHandleDesc.Kind.SETTER))
-                        .orElse(false);
+            case MethodHandle _ -> false; // IndirectCalls takes it apart
             default -> true;
         };
     }
@@ -47,7 +41,7 @@ final class Reflection {
         }
         frame.reach(marks.reached);
         FieldMarks.looked(frame, marks.written);
-        if (writes && !(accessor instanceof MethodHandle getter && getter.type().parameterCount() == 1)) {
+        if (writes) {
             frame.assigning(marks.written);
             if (marks.written == 0) {
                 frame.changing(null);

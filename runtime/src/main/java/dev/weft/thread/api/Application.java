@@ -8,6 +8,7 @@ import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.state.Frame;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,9 +80,9 @@ public interface Application {
         return false;
     }
 
-    /** Whether the object is in the body now. Other threads may go on meanwhile. */
-    default boolean isPart(Object body, Object object) {
-        return true;
+    /** Tells the objects that are in the body now. Other threads may go on meanwhile. */
+    default Predicate<Object> parts(Object body) {
+        return _ -> true;
     }
 
     /** Whether threads can hand each other values through the object without a lock. */
@@ -107,6 +108,9 @@ public interface Application {
      * the fields below which a mutable object was replaced, so that a running method might still refer to the old one.
      */
     long restore(Object body, byte[] state, long keep);
+
+    /** Comes before {@link #restore} if a thread will go on in the body. It may not change what gets replaced. */
+    default void outliving(Object body, byte[] state) {}
 
     /** Whether an idle body must stay in the heap, because it has something that {@link #load} would not bring back. */
     boolean mustStay(Object body);

@@ -1,12 +1,19 @@
 package dev.weft.thread.change;
 
 import dev.weft.loop.SpinLock;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What is known of one hold during which calls without the monitor have changed the object. It ends with the hold. */
+/** What is known of one hold during which calls without the monitor have got at the object's parts. It ends with the hold. */
 public final class SharedHold {
+    /** Bounds the garbage that a hold keeps alive. */
+    private static final int MOST_CACHES = 1 << 16;
+
     /**
      * Null unless the holder's changes are known exactly. They are then in {@link #changed} or in this log. Without it,
      * every field that the holder has marked counts as changed.
@@ -22,6 +29,9 @@ public final class SharedHold {
     /** By bit number: the last value that a call gave each field, which the holder may since have overwritten. */
     private final Map<Integer, @Nullable Object> values = new HashMap<>();
 
+    /** The objects in which getters have kept their results meanwhile. */
+    private final Set<Object> caches = Collections.newSetFromMap(new IdentityHashMap<>(4));
+
     private final SpinLock lock = new SpinLock();
 
     public void remember(long field, @Nullable Object value) {
@@ -33,6 +43,20 @@ public final class SharedHold {
     public void forget(long fields) {
         try (var _ = lock.lock()) {
             values.keySet().removeIf(bit -> (fields & (1L << bit)) != 0);
+        }
+    }
+
+    public void addCache(Object target) {
+        try (var _ = lock.lock()) {
+            if (caches.size() < MOST_CACHES) {
+                caches.add(target);
+            }
+        }
+    }
+
+    public List<Object> caches() {
+        try (var _ = lock.lock()) {
+            return List.copyOf(caches);
         }
     }
 

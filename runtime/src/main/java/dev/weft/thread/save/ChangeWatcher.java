@@ -2,7 +2,9 @@ package dev.weft.thread.save;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
+import dev.weft.model.StateDiff;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.change.Baseline;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.jvm.WriteBarrier;
@@ -12,15 +14,18 @@ import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Learns who changes what while a holder and calls without the monitor are in one object. A frame with a {@link
  * ChangeLog} is <em>watched</em>, and its thread is armed in the {@link WriteBarrier}.
  *
- * <p>A call is watched while it runs beside a holder, from its first mark on. The holder is watched from just before
- * such a call first changes the state until that is saved; what it had changed until then is found by comparing.
- * Whoever is not watched counts as having changed all that it has marked, so a watch only ever spares a whole save.
+ * <p>A call is watched while it runs beside a holder, from its first mark on. What the holder had
+ * changed before its own watch began is found by comparing, just before such a call first changes the state.
+ * A report may be missing, so a watched call also takes a {@link Baseline} of each field before it gets at the parts, and
+ * has the holder watched from then on. Whoever is not watched counts as having changed all that it has marked, so a watch only ever spares a whole save.
  */
 public final class ChangeWatcher implements Frame.Observer {
     private static final int LARGE_BYTES = 64 * 1024;
@@ -44,6 +49,33 @@ public final class ChangeWatcher implements Frame.Observer {
     }
 
     @Override
+    public void reaching(Frame frame, long fields) {
+        ChangeLog log = frame.segment.snapshots() > 0 ? null : logOf(frame);
+        SharedHold hold = log == null || log != frame.log() ? null : holdOf(frame.resident);
+        if (log != null && hold != null) {
+            whileStopped(frame, hold, Snapshots::freezeReferences, () -> {
+                startWatchingHolder(frame.resident, hold);
+                takeBaseline(app, frame, log, hold, fields);
+            });
+        }
+    }
+
+    /** For the saver, once the holder is watched. */
+    static void takeBaseline(Application app, Frame frame, ChangeLog log, SharedHold hold, long fields) {
+        ChangeLog holders = Objects.requireNonNull(hold.log());
+        StateDiff now = app.compare(frame.body(), Objects.requireNonNull(frame.resident.state()));
+        log.addBaseline(new Baseline(fields, now.checksums(fields), holders, holders.tick()));
+    }
+
+    @Override
+    public void caching(Frame frame, Object target) {
+        SharedHold hold = frame.log() == null ? null : frame.resident.sharedHold();
+        if (hold != null) {
+            hold.addCache(target);
+        }
+    }
+
+    @Override
     public void changing(Frame frame, @Nullable Object target) {
         if (frame.segment.snapshots() > 0) {
             return; // the code runs for a save or an undoing
@@ -52,6 +84,9 @@ public final class ChangeWatcher implements Frame.Observer {
         if (target != null && log != null && log == frame.log() && !log.has(target)) {
             beforeFirstChange(frame, log, target);
         }
+        if (log != null && log.needsRoom()) {
+            dropGarbage(frame, log);
+        }
         // A snapshot empties the log, so the report must come after the last one that precedes the change.
         do {
             log = logOf(frame);
@@ -59,7 +94,7 @@ public final class ChangeWatcher implements Frame.Observer {
                 log.add(target);
             }
         } while (frame.segment.keepOut());
-        if (frame.isUndone() && (target == null || app.isPart(frame.body(), target))) {
+        if (frame.isUndone() && (target == null || app.parts(frame.body()).test(target))) {
             throw Objects.requireNonNull(frame.group()).refusal();
         }
     }
@@ -131,6 +166,15 @@ public final class ChangeWatcher implements Frame.Observer {
                 : frame.resident.holder() == null ? null : frame.log();
     }
 
+    /** An object that becomes a part later does so by a change that is reported in its turn. */
+    private void dropGarbage(Frame frame, ChangeLog log) {
+        byte[] state = frame.resident.state();
+        Predicate<Object> isPart = app.parts(frame.body());
+        log.makeRoom(log.targets().stream()
+                .filter(target -> state != null && !isPart.test(target) && !app.wasPart(frame.body(), state, target))
+                .toList());
+    }
+
     /** A call is about to change the object for the first time. */
     private void beforeFirstChange(Frame frame, ChangeLog log, Object target) {
         byte[] state = frame.resident.state();
@@ -169,18 +213,26 @@ public final class ChangeWatcher implements Frame.Observer {
      * For a call that is about to change some of these fields. If this is skipped or fails, the holder's marks count.
      */
     private void watchHolder(Frame frame, long fields) {
+        SharedHold hold = holdOf(frame.resident);
+        if (hold != null && !isKnown(hold, fields)) {
+            whileStopped(frame, hold, Snapshots::freeze, () -> compareAndWatch(frame, hold, fields));
+        }
+    }
+
+    /** Runs the action as the object's saver, unless the hold has ended or the state cannot be looked at. */
+    private static void whileStopped(
+            Frame frame, SharedHold hold, BiConsumer<ThreadSegment, ResidentObject> freeze, Runnable action) {
         ThreadSegment segment = frame.segment;
         ResidentObject resident = frame.resident;
-        SharedHold hold = holdOf(resident);
-        if (hold == null || isKnown(hold, fields) || segment.death() != null || !resident.maySave(frame)) {
+        if (segment.death() != null || !resident.maySave(frame)) {
             return;
         }
         try {
             segment.await(() -> Snapshots.claim(segment, resident));
             try {
-                Snapshots.freeze(segment, resident);
+                freeze.accept(segment, resident);
                 if (hold == resident.sharedHold() && !ContainerUpdates.anyLocksItsContainer(resident)) {
-                    compareAndWatch(frame, hold, fields);
+                    action.run();
                 }
             } finally {
                 Snapshots.finish(resident);
@@ -192,16 +244,23 @@ public final class ChangeWatcher implements Frame.Observer {
 
     /** In a large state it compares only those fields, so one that shares a part with them stays the holder's. */
     private void compareAndWatch(Frame frame, SharedHold hold, long fields) {
-        ResidentObject resident = frame.resident;
-        byte[] state = Objects.requireNonNull(resident.state());
-        long unknown = (hold.log() == null ? held(resident) : hold.uncompared()) & ~hold.changed();
+        byte[] state = Objects.requireNonNull(frame.resident.state());
+        startWatchingHolder(frame.resident, hold);
+        long unknown = hold.uncompared() & ~hold.changed();
         long compared = state.length < LARGE_BYTES ? unknown : unknown & fields;
         if (compared != 0) {
             hold.addChanged(app.compare(frame.body(), state).differing(compared));
         }
         hold.setUncompared(unknown & ~compared);
-        try (var _ = loop.lock()) {
-            hold.startLog();
+    }
+
+    /** For the saver. What the holder has marked so far counts as changed, until it is compared. */
+    static void startWatchingHolder(ResidentObject resident, SharedHold hold) {
+        try (var _ = Objects.requireNonNull(resident.saver()).loop().lock()) {
+            if (hold.log() == null) {
+                hold.setUncompared(resident.unreleased() & ~hold.changed());
+                hold.startLog();
+            }
             List<Frame> frames = resident.frames.unsettled();
             Frame holders = resident.holder() == null ? null : resident.holder().frame();
             if (holders != null && holders.resident == resident) {

@@ -3,6 +3,7 @@ package dev.weft.thread.save;
 import dev.weft.RefusedError;
 import dev.weft.model.StateDiff;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.jvm.WriteBarrier;
@@ -56,7 +57,7 @@ public final class ContainerUpdates {
         try (var _ = saver.loop().lock()) {
             frames = resident.frames.unsettled();
         }
-        frames.removeIf(frame -> frame.update() == null);
+        frames.removeIf(frame -> containers(frame, false).isEmpty());
         return frames;
     }
 
@@ -107,7 +108,7 @@ public final class ContainerUpdates {
     static List<Object> containers(Frame frame, boolean torn) {
         List<Object> containers = new ArrayList<>();
         for (ContainerUpdate update = frame.update(); update != null; update = update.outer()) {
-            if (update.tears() || !torn) {
+            if ((update.tears() || !torn) && update.isUnderWay()) {
                 containers.add(update.container());
             }
         }
@@ -117,7 +118,9 @@ public final class ContainerUpdates {
     /** Waits until the frame has gone on, or cannot. */
     static void await(ThreadSegment saver, Frame frame) {
         ContainerUpdate update = frame.update();
-        if (update != null) {
+        if (update != null && update.awake() != null) {
+            saver.pause(Limits.MILLI); // it may go back to waiting, which nobody reports
+        } else if (update != null) {
             frame.markUpdateAwaited();
             WriteBarrier.fenceAllThreads(); // the frame ends its update with no fence
             saver.await(() -> update != frame.update() || needs(frame, saver) || frame.resident.sleep(saver));

@@ -76,7 +76,7 @@ public final class Restorer {
         }
         boolean deleted = resident.isDeletedInHold();
         if (!deleted) {
-            restore(saver, resident, UnsavedChanges::ofHolder);
+            restore(saver, resident, UnsavedChanges::toUndoWithHold);
         }
         try (var _ = local.loop.lock()) {
             stopTasks(resident);
@@ -158,7 +158,8 @@ public final class Restorer {
         boolean holdGoes = resident.holder() == saver;
         long kept = holdGoes || resident.holder() == null || resident.holder().death() != null ? 0 : changes.ofHolder();
         List<Frame> losers = new ArrayList<>();
-        long undone = withLosers(saver, changes, fields.applyAsLong(changes) & ~kept, kept, losers);
+        long lent = holdGoes ? changes.lentByTasks() : 0;
+        long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
         List<Frame> updaters = ContainerUpdates.of(resident).stream()
                 .filter(frame ->
                         (changes.diff.fieldsWith(ContainerUpdates.containers(frame, false), 0, Frame.ALL_FIELDS)
@@ -174,6 +175,10 @@ public final class Restorer {
                 stopTasks(resident);
             }
         }
+        if (hasFrameIn(saver, resident)) {
+            app.outliving(body, state);
+        }
+        changes.diff.detach(lent);
         if (app.hasCaches(body) && changes.diff.differing(undone) != 0) {
             giveUp(resident, saver);
             return true;
@@ -187,6 +192,15 @@ public final class Restorer {
                             .toList());
         }
         return true;
+    }
+
+    private static boolean hasFrameIn(ThreadSegment saver, ResidentObject resident) {
+        for (Frame frame = saver.frame(); frame != null; frame = frame.outer) {
+            if (frame.resident == resident) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Adds the calls that have a change in those fields to the list, and returns the fields with their other ones. */

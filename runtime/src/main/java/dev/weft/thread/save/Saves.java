@@ -158,12 +158,9 @@ public final class Saves {
     byte[] whole(ThreadSegment saver, ResidentObject resident) {
         Object body = Objects.requireNonNull(resident.body());
         Snapshots.freeze(saver, resident);
-        byte[] last = resident.state();
-        if (last != null && !ContainerUpdates.of(resident).isEmpty()) {
-            ContainerUpdates.requireReadable(resident);
-            ContainerUpdates.requireWhole(resident, app.compare(body, last), Frame.ALL_FIELDS);
-        }
+        requireNoUpdate(resident, body);
         byte[] state = app.save(body);
+        requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
         if (resident.frames.anyWatchedOrUnsaved()
                 || (saver.frame() != null && saver.frame().owed() != 0)) {
             try (var _ = local.loop.lock()) {
@@ -171,6 +168,14 @@ public final class Saves {
             }
         }
         return state;
+    }
+
+    private void requireNoUpdate(ResidentObject resident, Object body) {
+        byte[] last = resident.state();
+        if (last != null && !ContainerUpdates.of(resident).isEmpty()) {
+            ContainerUpdates.requireReadable(resident);
+            ContainerUpdates.requireWhole(resident, app.compare(body, last), Frame.ALL_FIELDS);
+        }
     }
 
     private void uncover(ResidentObject resident, boolean written) {

@@ -51,6 +51,7 @@ public final class UnlockedWrites {
                 frame.watch();
             }
         }
+        frame.watchParts(frame.reachable());
     }
 
     /** The segment has taken the monitor, and has run no code under it yet. */
@@ -82,9 +83,15 @@ public final class UnlockedWrites {
     }
 
     private static boolean mayHaveChanges(Frame frame) {
-        return frame.isUnsaved() || (!frame.isPaused() && !isClean(frame) && frame.touched() != 0);
+        return frame.isUnsaved() || (!frame.isPaused() && !isSurelyClean(frame) && frame.touched() != 0);
     }
 
+    /** Only a comparison can tell that of a frame that has got at a part. */
+    private static boolean isSurelyClean(Frame frame) {
+        return isClean(frame) && frame.reachable() == 0;
+    }
+
+    /** Whether the frame is watched, and has reported nothing. */
     private static boolean isClean(Frame frame) {
         ChangeLog log = frame.log();
         return log != null && log.isEmpty() && (frame.owed() | frame.saving()) == 0;
@@ -101,6 +108,7 @@ public final class UnlockedWrites {
                         .filter(frame -> frame.segment != holder)
                         .toList();
             }
+            SharedHold hold;
             boolean changed = calls.stream().anyMatch(UnlockedWrites::mayHaveChanges);
             byte[] state = changed ? saves.whole(holder, resident) : Objects.requireNonNull(resident.state());
             try (var _ = local.loop.lock()) {
@@ -111,6 +119,14 @@ public final class UnlockedWrites {
                         resident.frames.setUnsaved(frame, false);
                         frame.watch();
                     }
+                }
+                hold = resident.shareHold();
+            }
+            for (Frame frame : calls) {
+                ChangeLog log = frame.log();
+                if (hold != null && log != null && frame.reachable() != 0 && !frame.isInHold()) {
+                    ChangeWatcher.startWatchingHolder(resident, hold);
+                    ChangeWatcher.takeBaseline(app, frame, log, hold, frame.reachable());
                 }
             }
             return state;
@@ -143,7 +159,9 @@ public final class UnlockedWrites {
             saved = true;
         }
         try (var _ = local.loop.lock()) {
-            boolean clean = frame.log() != null ? isClean(frame) : saved || frame.touched() == 0;
+            boolean clean = frame.log() != null
+                    ? (saved ? isClean(frame) : isSurelyClean(frame))
+                    : saved || frame.touched() == 0;
             if (!frame.isUndone()) {
                 frame.unwatch();
             }
@@ -207,13 +225,13 @@ public final class UnlockedWrites {
             if (isStep && !caller.hasForked()) {
                 return false;
             }
-            caller.owe(isClean(frame) ? 0 : frame.touched() | frame.saving());
+            caller.owe(isSurelyClean(frame) ? 0 : frame.touched() | frame.saving());
             return true;
         }
     }
 
     private void save(Frame frame) {
-        boolean clean = frame.log() != null ? isClean(frame) : (frame.touched() | frame.saving()) == 0;
+        boolean clean = frame.log() != null ? isSurelyClean(frame) : (frame.touched() | frame.saving()) == 0;
         if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
             saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
             frame.markSaved();
@@ -231,7 +249,7 @@ public final class UnlockedWrites {
         @Override
         public byte[] encode(ThreadSegment saver, ResidentObject resident) {
             byte[] last = Objects.requireNonNull(resident.state());
-            if (isClean(frame)) {
+            if (isSurelyClean(frame)) {
                 return last; // the last saver took its changes along
             }
             Map<Integer, @Nullable Object> values = plainAssignments(resident);
@@ -242,7 +260,6 @@ public final class UnlockedWrites {
                 return state;
             }
             if (onlyRead(saver, resident, last)) {
-                cover(List.of(frame));
                 return last;
             }
             Snapshots.freeze(saver, resident);
@@ -253,14 +270,21 @@ public final class UnlockedWrites {
             return unreleased == 0 ? saves.whole(saver, resident) : besideHolder(resident, last);
         }
 
-        /** Whether all that the call has changed lies outside the state. */
+        /** Whether all that the call has changed lies outside the state. If so, it is done with its save. */
         private boolean onlyRead(ThreadSegment saver, ResidentObject resident, byte[] last) {
             ChangeLog log = frame.log();
             if (log == null || log.assigned() != 0 || log.isIncomplete() || log.hasPart() || frame.owed() != 0) {
                 return false;
             }
             Snapshots.freezeReferences(saver, resident);
-            return app.compare(frame.body(), last).fieldsWith(log.targets(), 0, frame.touched()) == 0;
+            UnsavedChanges changes = new UnsavedChanges(resident, app.compare(frame.body(), last));
+            if (changes.diff.fieldsWith(log.targets(), 0, frame.touched()) != 0
+                    || changes.unreported(frame, Frame.ALL_FIELDS) != 0) {
+                return false;
+            }
+            cover(List.of(frame));
+            changes.stopWatchingHolderIfAlone(frame);
+            return true;
         }
 
         /** What the call has assigned, if that is all that it did and saving it needs no look at the live state. */
@@ -270,6 +294,9 @@ public final class UnlockedWrites {
                 return null;
             }
             long assigned = log.assigned();
+            if (assigned == 0 || (frame.reachable() & ~(assigned & ~frame.read)) != 0) {
+                return null;
+            }
             try (var _ = local.loop.lock()) {
                 SharedHold hold = resident.sharedHold();
                 if (hold == null || hold.log() != null || (assigned & frame.read & resident.unreleased()) != 0) {
@@ -303,8 +330,7 @@ public final class UnlockedWrites {
             } else {
                 state = withHolders(resident, contested != 0 ? contested : own.all());
             }
-            changes.stopWatchingHolderUnless(
-                    changes.calls().stream().map(call -> call.log()).anyMatch(log -> log != null && !log.isEmpty()));
+            changes.stopWatchingHolderIfAlone(frame);
             return state;
         }
 

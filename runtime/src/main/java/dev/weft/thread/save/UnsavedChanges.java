@@ -1,11 +1,14 @@
 package dev.weft.thread.save;
 
 import dev.weft.model.StateDiff;
+import dev.weft.thread.change.Baseline;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,8 @@ final class UnsavedChanges {
     private final List<Frame> frames;
     private final long marks;
     private final @Nullable SharedHold hold;
+    private final Map<Integer, Long> checksums = new HashMap<>();
+    private long summed;
 
     UnsavedChanges(ResidentObject resident, StateDiff diff) {
         this.resident = resident;
@@ -114,7 +119,67 @@ final class UnsavedChanges {
         }
         fields |= (log.assigned() & ~assigned) | diff.fieldsWith(objects, assigned, frame.touched());
         fields |= log.foundIn() | (log.isIncomplete() ? frame.touched() : 0);
+        fields |= unreported(frame, ~(fields | assigned));
         return new Unsaved(List.of(frame), diff.sharing(fields), values, buildsOnHolder);
+    }
+
+    /**
+     * Those of these fields that a watched call may have changed with no report. They are not as they were saved, nor as the
+     * call first found them, and nothing that the holder has done since accounts for that.
+     */
+    long unreported(Frame frame, long among) {
+        ChangeLog log = frame.log();
+        long unknown = frame.reachable() & among;
+        if (log == null || unknown == 0) {
+            return 0;
+        }
+        long suspects = 0;
+        long covered = 0;
+        for (Baseline baseline : log.baselines()) {
+            if (hold != null && baseline.holders() == hold.log() && (baseline.fields() & unknown) != 0) {
+                long moved = baseline.moved(checksums(baseline.fields() & unknown)) & unknown;
+                suspects |= moved == 0 ? 0 : moved & ~byHolderSince(hold, baseline);
+                covered |= baseline.fields();
+            }
+        }
+        if ((unknown & ~covered) != 0) {
+            suspects |= unknown & ~covered & ~diff.sharing(marks);
+        }
+        return suspects == 0 ? 0 : diff.differing(suspects);
+    }
+
+    /** Many calls may ask for the same fields. */
+    private Map<Integer, Long> checksums(long fields) {
+        checksums.putAll(diff.checksums(fields & ~summed));
+        summed |= fields;
+        return checksums;
+    }
+
+    /** A filled cache is nobody's change, so it must not make a reader save a field that the holder has changed. */
+    private long byHolderSince(SharedHold hold, Baseline baseline) {
+        List<Object> targets = new ArrayList<>(baseline.holders().targetsSince(baseline.since()));
+        long fields = baseline.holders().fieldsSince(baseline.since()) & marks;
+        for (Frame frame : frames) {
+            if (frame.isInHold()) {
+                targets.addAll(ContainerUpdates.containers(frame, false));
+                fields |= frame.owed() | underWay(frame) | (Snapshots.runsOn(frame) ? frame.touched() : 0);
+            }
+        }
+        long cached = diff.fieldsWith(hold.caches(), 0, marks);
+        return diff.sharing(fields | diff.fieldsWith(targets, 0, marks)) | (cached == 0 ? 0 : cached & ofHolder());
+    }
+
+    /** What an undoing of the hold takes back: also what the holder has changed with no report, and no call has. */
+    long toUndoWithHold() {
+        long reported = ofHolder();
+        if ((marks & ~reported) == 0) {
+            return reported;
+        }
+        long unknown = marks & ~reported;
+        for (Frame call : calls()) {
+            unknown &= ~of(call).all();
+        }
+        return diff.sharing(reported | diff.differing(unknown));
     }
 
     private boolean holderMayHaveChanged(long field, @Nullable Object value) {
@@ -146,10 +211,33 @@ final class UnsavedChanges {
         return 0;
     }
 
-    /** The holder need not be watched once no call has a change left. Follows {@link #byHolder}. */
-    void stopWatchingHolderUnless(boolean needed) {
-        if (hold != null && !needed) {
+    /**
+     * The fields whose parts a task of the hold may have given to the JDK for input. No interrupt need end that call, and it
+     * fills an array with no barrier, so an undoing must leave the task with objects that are no longer parts.
+     */
+    long lentByTasks() {
+        long lent = 0;
+        for (Frame frame : frames) {
+            Thread thread = frame.segment.thread();
+            if (frame.group() != null && frame.isInHold() && thread != null && frame.segment != resident.saver()) {
+                boolean reads = Arrays.stream(thread.getStackTrace())
+                        .map(StackTraceElement::getClassName)
+                        .anyMatch(type -> type.matches("(java\\.(io|nio|net)|sun\\.nio)\\..*"));
+                lent |= reads ? frame.reachable() : 0;
+            }
+        }
+        return diff.sharing(lent);
+    }
+
+    /** The holder need not be watched once no call has a change left, or can make one. */
+    void stopWatchingHolderIfAlone(Frame leaving) {
+        if (hold != null && calls().stream().noneMatch(call -> needsHolderWatched(call, leaving))) {
             hold.stopLog();
         }
+    }
+
+    private static boolean needsHolderWatched(Frame call, Frame leaving) {
+        ChangeLog log = call.log();
+        return log != null && (!log.isEmpty() || (call != leaving && call.reachable() != 0));
     }
 }

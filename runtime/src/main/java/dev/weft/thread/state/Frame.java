@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * paused log  unsaved
  * no     null no       Any marked field may have changed. A frame begins so.
- * no     set  no       It is <em>watched</em>: the log and what it owes are all of its changes.
+ * no     set  no       It is <em>watched</em>: its changes are in the log, owed, or show against its baselines.
  * no     any  yes      The same, and the next holder must save first: it has waited in mid-call with marks, or it owes
  *                      the changes of a step or of a save that failed.
  * yes    null no       Its changes are saved, or belong to the hold. Its marks only say what its locals may lead to.
@@ -45,7 +46,12 @@ public final class Frame {
         /** The frame is about to make its first mark, and another thread may hold the monitor. */
         void beginBesideHolder(Frame frame);
 
+        /** The frame is a watched call, and is about to get at the parts of these fields. */
+        void reaching(Frame frame, long fields);
+
         void changing(Frame frame, @Nullable Object target);
+
+        void caching(Frame frame, Object target);
 
         void assigning(Frame frame, long field, @Nullable Object value);
 
@@ -271,9 +277,32 @@ public final class Frame {
     /** Marks the fields, before its code can get at their parts. */
     public void reach(long fields) {
         if ((reached & fields) != fields) {
-            watchIfBesideHolder();
+            approach(fields);
             reached |= fields;
         }
+    }
+
+    /** Marks the fields, before its code stores into their arrays. */
+    public void fill(long fields) {
+        approach(fields);
+        filled |= fields;
+    }
+
+    private void approach(long fields) {
+        watchIfBesideHolder();
+        watchParts(fields & ~reachable());
+    }
+
+    /** If it is a watched call, notes how these fields are before its code can change their parts. */
+    public void watchParts(long fields) {
+        if (log != null && fields != 0 && !isInHold() && !isUndone()) {
+            segment.upcalls.observer().reaching(this, fields);
+        }
+    }
+
+    /** The fields whose parts its code may change, or may have changed since it last saved. */
+    public long reachable() {
+        return reached | aliased | filled;
     }
 
     /** Whether it may have to report an assignment. */
@@ -302,6 +331,13 @@ public final class Frame {
         }
     }
 
+    /** A getter in its code keeps a result in the object. */
+    public void caching(Object target) {
+        if (segment != null) {
+            segment.upcalls.observer().caching(this, target);
+        }
+    }
+
     /** Its code is about to give one field of the body this value. */
     public void assigning(long field, @Nullable Object value) {
         if (segment != null) {
@@ -323,8 +359,8 @@ public final class Frame {
     /**
      * Its code calls the JDK to update the container, and the JDK may call back midway; see {@code ContainerUpdates}.
      */
-    public void beginUpdate(Object container, boolean tears) {
-        UPDATE.lazySet(this, new ContainerUpdate(container, tears, update));
+    public void beginUpdate(Object container, boolean tears, @Nullable BooleanSupplier awake) {
+        UPDATE.lazySet(this, new ContainerUpdate(container, tears, awake, update));
     }
 
     public void endUpdate(boolean completed) {
@@ -381,7 +417,7 @@ public final class Frame {
     /** It runs a task that may hold parts of these fields. */
     public void borrow(long fields) {
         if (fields != 0) {
-            watchIfBesideHolder();
+            approach(fields);
             aliased |= fields;
         }
     }

@@ -106,6 +106,14 @@ public final class Snapshots {
         }
     }
 
+    /** Whether the frame's thread is one that the freeze has left in a harmless call of the JDK's. */
+    public static boolean runsOn(Frame frame) {
+        Thread thread = frame.segment.thread;
+        return thread != null
+                && frame.segment != frame.resident.saver
+                && isRunning(frame.segment, thread, frame.resident);
+    }
+
     private static boolean isRunning(ThreadSegment segment, Thread thread, ResidentObject resident) {
         return segment.activeIn == resident
                 && !segment.keptOut

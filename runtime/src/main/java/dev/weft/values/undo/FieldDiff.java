@@ -18,6 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +118,31 @@ final class FieldDiff implements StateDiff {
             }
         }
         return differing;
+    }
+
+    @Override
+    public Map<Integer, Long> checksums(long fields) {
+        Map<Integer, Long> sums = new HashMap<>();
+        for (BodyField field : all) {
+            if (field.isIn(fields)) {
+                byte[] bytes = graphs.encode(field.slot.get(body)).bytes();
+                long sum = bytes == null ? 0 : sum(new CRC32(), bytes) << Integer.SIZE | sum(new CRC32C(), bytes);
+                sums.merge(Long.numberOfTrailingZeros(field.bit), sum, (earlier, next) -> 31 * earlier + next);
+            }
+        }
+        return sums;
+    }
+
+    private static long sum(Checksum checksum, byte[] bytes) {
+        checksum.update(bytes);
+        return checksum.getValue();
+    }
+
+    @Override
+    public void detach(long fields) {
+        all.stream()
+                .filter(field -> field.isIn(fields) && field.slot.isReference())
+                .forEach(field -> field.slot.set(body, null));
     }
 
     @Override

@@ -8,6 +8,8 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -22,19 +24,38 @@ public final class CacheStores {
     /** Error Prone's mark for a field that threads may race to fill with equal values. Guava's classes have it. */
     private static final String LAZY_INIT = "Lcom/google/errorprone/annotations/concurrent/LazyInit;";
 
+    /** A protocol buffer's message is immutable. Its getters keep sizes, and texts that they have decoded. */
+    private static final String MESSAGE = "com/google/protobuf/AbstractMessage";
+
     private CacheStores() {}
 
     /** Whether a store into the field by this method of the class only fills a cache. */
     public static boolean fillsCache(Hierarchy hierarchy, ClassModel owner, MethodModel method, FieldInfo field) {
+        if (method.methodTypeSymbol().parameterCount() == 0
+                && hierarchy.isSubtype(owner.thisClass().asInternalName(), MESSAGE)) {
+            return true;
+        }
+        return isGetterOf(hierarchy, method, field)
+                && (isMarked(owner, field)
+                        || (method.methodName().equalsString("hashCode")
+                                && (field.is(ClassFile.ACC_TRANSIENT) || isHashOfValue(owner, field))));
+    }
+
+    /** Whether such a store fills a cache if it finds the field null. The method must test for null somewhere. */
+    public static boolean mayFillCache(Hierarchy hierarchy, MethodModel method, FieldInfo field) {
+        return field.is(ClassFile.ACC_TRANSIENT)
+                && !field.type().isPrimitive()
+                && isGetterOf(hierarchy, method, field)
+                && method.code()
+                        .orElseThrow()
+                        .elementStream()
+                        .anyMatch(element -> element instanceof BranchInstruction branch
+                                && (branch.opcode() == Opcode.IFNULL || branch.opcode() == Opcode.IFNONNULL));
+    }
+
+    private static boolean isGetterOf(Hierarchy hierarchy, MethodModel method, FieldInfo field) {
         MethodTypeDesc type = method.methodTypeSymbol();
-        if (type.parameterCount() != 0 || !mayReturn(hierarchy, type.returnType(), field.type())) {
-            return false;
-        }
-        boolean isHashCode = method.methodName().equalsString("hashCode");
-        if (field.is(ClassFile.ACC_TRANSIENT)) {
-            return isHashCode || !field.type().isPrimitive();
-        }
-        return (isHashCode && isHashOfValue(owner, field)) || isMarked(owner, field);
+        return type.parameterCount() == 0 && mayReturn(hierarchy, type.returnType(), field.type());
     }
 
     /** Whether the method is a getter that may keep a view in a field of that type. Only the value can tell. */

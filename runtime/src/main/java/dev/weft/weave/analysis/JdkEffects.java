@@ -5,8 +5,38 @@ import dev.weft.weave.code.Names;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Method;
+import java.util.BitSet;
+import java.util.Date;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Random;
 import java.util.Set;
+import java.util.Stack;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of its operands a method of the JDK may change, among the objects that state can hold. The JDK is not woven, so
@@ -26,7 +56,7 @@ public final class JdkEffects {
             sequenced|substring|subSequence|offsetBy|compareTo|chars|print).*|.*(Value|Capacity)|elementAt|\
             <init>|capacity|mappingCount|navigableKeySet|descendingKeySet|keys|elements|copyInto|empty|intersects|\
             (stringP|p)ropertyNames|after|before|await|position|limit|remaining|order|slice|duplicate|array|\
-            arrayOffset|byteSize|mismatch|wait|notify|notifyAll""");
+            store|storeToXML|list|arrayOffset|byteSize|mismatch|wait|notify|notifyAll""");
 
     /** They are named like readers, but write. */
     private static final Set<String> WRITERS = Names.words("setValue setEmptyValue getThenReset");
@@ -135,9 +165,6 @@ public final class JdkEffects {
         return switch (method) {
             case "arraycopy" -> index == 2;
             case "drainTo" -> true;
-            // The shape of a field's setter.
-            case "invoke", "invokeExact" ->
-                index == 0 && owner.equals("java/lang/invoke/MethodHandle") && type.parameterCount() == 2;
             default -> false;
         };
     }
@@ -181,22 +208,73 @@ public final class JdkEffects {
         return method.equals("entrySet") || method.equals("sequencedEntrySet");
     }
 
-    /** Whether the method runs some other on its first argument, which changes it unseen if that is the JDK's too. */
-    public static boolean invokes(String owner, String method, MethodTypeDesc type) {
+    /** Whether it runs some other method, or sets a field, on its arguments. */
+    public static boolean invokes(String owner, String method) {
         return method.startsWith("invoke")
-                && (owner.equals("java/lang/reflect/Method") || owner.equals("java/lang/invoke/MethodHandle"))
-                && type.parameterCount() > 0
-                && !type.parameterType(0).isPrimitive();
+                && (owner.equals("java/lang/reflect/Method") || owner.equals("java/lang/invoke/MethodHandle"));
     }
 
-    /** Whether the method fills an object that a callback has given it, and returns that. */
+    /** Whether the type's methods reach into the fields or the elements of their first argument. */
+    public static boolean isAccessor(String owner) {
+        return ACCESSOR.matcher(owner).matches();
+    }
+
+    /** Whether the method fills an array that a callback has given it, and returns that. */
     public static boolean changesResult(String owner, String method) {
-        return owner.startsWith("java/util/stream/") && (method.equals("collect") || method.equals("toArray"));
+        return owner.startsWith("java/util/stream/") && method.equals("toArray");
     }
 
     /** Whether the method takes a supplier of containers to fill, which need not be new nor become its result. */
     public static boolean fillsSupplied(String owner, MethodTypeDesc type) {
         return owner.startsWith("java/util/stream/") && type.descriptorString().matches(".*/function/Supplier;.*\\).*");
+    }
+
+    /**
+     * A changeable class of the JDK's that has this method. A subclass of it may implement an interface of the
+     * application's with that method, so that a call on the interface runs no woven code.
+     */
+    public static @Nullable String mayInherit(String method, MethodTypeDesc type) {
+        return Inherited.OWNERS.get(method + type.descriptorString());
+    }
+
+    private static final class Inherited {
+        static final Map<String, String> OWNERS = new HashMap<>();
+
+        static {
+            for (Class<?> type : List.of(
+                    LinkedBlockingDeque.class,
+                    LinkedTransferQueue.class,
+                    Stack.class,
+                    TreeSet.class,
+                    TreeMap.class,
+                    Properties.class,
+                    CopyOnWriteArrayList.class,
+                    BitSet.class,
+                    Date.class,
+                    Random.class,
+                    Semaphore.class,
+                    CountDownLatch.class,
+                    AtomicBoolean.class,
+                    AtomicInteger.class,
+                    AtomicLong.class,
+                    AtomicReference.class,
+                    AtomicIntegerArray.class,
+                    AtomicLongArray.class,
+                    AtomicReferenceArray.class,
+                    LongAdder.class,
+                    DoubleAdder.class,
+                    LongAccumulator.class,
+                    DoubleAccumulator.class,
+                    LongSummaryStatistics.class,
+                    DoubleSummaryStatistics.class)) {
+                for (Method method : type.getMethods()) {
+                    if (changesReceiver(method.getName())) {
+                        OWNERS.putIfAbsent(
+                                method.getName() + Names.type(method).descriptorString(), Names.of(Names.desc(type)));
+                    }
+                }
+            }
+        }
     }
 
     /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */

@@ -84,14 +84,19 @@ public final class Uses {
             if (Use.givesView(name)) {
                 return of(consumer, following);
             }
-            if (name.equals("forEach") || name.equals("stream")) {
-                return Use.READ;
+            if (!Use.onlyReads(name)) {
+                return Use.ANY;
             }
-            return Use.onlyReads(name) ? part(consumer, following) : Use.ANY;
+            return name.equals("stream") || handsOutElements(call) ? Use.READ : part(consumer, following);
         }
         boolean reads = (readsArguments(owner, name) && !(first && name.equals("addAll")))
                 || (name.equals("arraycopy") && operands.input(consumer, 2) != value);
         return reads ? Use.READ : Use.ANY;
+    }
+
+    private static boolean handsOutElements(InvokeInstruction call) {
+        return call.typeSymbol().parameterList().stream()
+                .anyMatch(type -> type.isArray() || type.descriptorString().startsWith("Ljava/util/function/"));
     }
 
     /** For a method of the JDK. */

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +47,12 @@ import org.jspecify.annotations.Nullable;
 final class ChangeSites {
     private static final String CHANGING = "changing";
     private static final String BY_CALL = "changingByCall";
+    private static final String CACHING_IF_FIRST = "cachingIfFirst";
     private static final String READING = "reading";
     private static final String LENDING = "lending";
     private static final String COMPOSING = "composing";
+
+    private static final ClassDesc SUPPLIER = Names.desc(Supplier.class);
 
     /** These hooks give nothing to pass on after the call. */
     private static final Set<String> ONLY_BEFORE = Set.of(READING, LENDING, COMPOSING);
@@ -115,6 +119,11 @@ final class ChangeSites {
                 if (mayKeepView(index, access)) {
                     site.code.dup2();
                     site.hook("changingUnlessView");
+                    site.code.dup_x2().pop();
+                    onStack = true;
+                } else if (CACHING_IF_FIRST.equals(hookOfStore(index))) {
+                    site.code.dup2().pop().dup().getfield(access.field());
+                    site.hook(CACHING_IF_FIRST);
                     site.code.dup_x2().pop();
                     onStack = true;
                 } else {
@@ -197,7 +206,10 @@ final class ChangeSites {
         }
         FieldInfo field = field(access);
         if (field != null && CacheStores.fillsCache(site.owner.hierarchy, site.owner.model, site.method, field)) {
-            return null;
+            return "caching";
+        }
+        if (field != null && CacheStores.mayFillCache(site.owner.hierarchy, site.method, field)) {
+            return CACHING_IF_FIRST;
         }
         return field != null && field.is(ClassFile.ACC_TRANSIENT) ? "changingTransient" : CHANGING;
     }
@@ -362,7 +374,7 @@ final class ChangeSites {
         String jdk = !hierarchy.isWoven(owner)
                 ? owner
                 : name.equals(Names.CONSTRUCTOR) ? null : hierarchy.unwovenOwner(owner, name);
-        if (jdk == null) {
+        if (jdk == null || JdkEffects.invokes(jdk, name)) {
             return operands;
         }
         // A composed consumer would change its two halves later, where no woven call shows it.
@@ -380,9 +392,7 @@ final class ChangeSites {
             if (JdkEffects.fillsLater(jdk, name, type.parameterType(i))) {
                 operands.add(new Operand(i, LENDING));
             } else if (JdkEffects.changesArgument(jdk, name, type, i)) {
-                operands.add(new Operand(i, BY_CALL));
-            } else if (i == 0 && JdkEffects.invokes(jdk, name, type)) {
-                operands.add(new Operand(i, "invoking"));
+                operands.add(new Operand(i, JdkEffects.isAccessor(jdk) ? "changingByReflection" : BY_CALL));
             } else if (type.parameterType(i).isClassOrInterface()
                     && JdkEffects.mayBeStatistics(Names.of(type.parameterType(i)))) {
                 operands.add(new Operand(i, consuming));
@@ -410,8 +420,21 @@ final class ChangeSites {
                 call.name().stringValue(),
                 type);
         operands.removeIf(operand -> operand.index < 0 && (site.locals.isPrivate(index, 0) || isFreshBuilder(index)));
+        if (operands.isEmpty()
+                && call.opcode() == Opcode.INVOKEINTERFACE
+                && site.owner.hierarchy.isWoven(call.owner().asInternalName())
+                && JdkEffects.mayInherit(call.name().stringValue(), type) != null) {
+            operands.add(new Operand(-1, "changingIfInherited"));
+        }
         if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type) || mayChangeUnseen(call)) {
             site.hook("changingUnseen");
+        }
+        if (call.owner().name().equalsString("java/util/stream/Collectors")
+                && type.parameterList().contains(SUPPLIER)) {
+            reportSupplied(type);
+        }
+        if (JdkEffects.invokes(call.owner().asInternalName(), call.name().stringValue())) {
+            reportInvocation(call);
         }
         changesUnknown = JdkEffects.changesUnknown(
                 call.owner().asInternalName(), call.name().stringValue(), type);
@@ -442,6 +465,32 @@ final class ChangeSites {
         }
         if (!inLocals.isEmpty()) {
             attachArguments(index, call, operands.getFirst().index, slots);
+        }
+        site.loadArguments(type, slots);
+    }
+
+    private void reportSupplied(MethodTypeDesc type) {
+        int[] slots = site.storeArguments(type);
+        int supplier = slots[type.parameterList().indexOf(SUPPLIER)];
+        site.code.aload(supplier);
+        site.hook("supplying");
+        site.code.astore(supplier);
+        site.loadArguments(type, slots);
+    }
+
+    /** Only the method or the handle can tell what it changes, so it is shown with each argument, and once with none. */
+    private void reportInvocation(InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        String hook = call.name().equalsString("invokeWithArguments") ? "invokingWithAll" : "invoking";
+        int[] slots = site.storeArguments(type);
+        for (int i = -1; i < slots.length; i++) {
+            if (i < 0 || !type.parameterType(i).isPrimitive()) {
+                site.code.dup();
+                (i < 0 ? site.code.aconst_null() : site.code.aload(slots[i])).loadConstant(i);
+                site.hook(hook);
+                inLocals.add(site.newLocal(TypeKind.REFERENCE));
+                site.code.astore(inLocals.getLast());
+            }
         }
         site.loadArguments(type, slots);
     }

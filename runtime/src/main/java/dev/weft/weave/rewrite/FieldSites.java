@@ -176,13 +176,13 @@ final class FieldSites {
                                 });
     }
 
-    static void weave(WovenMethod site, int index, ArrayStoreInstruction store) {
+    /** Comes before the barrier of a store into such an array, since a first mark may begin a watch. */
+    static void markFill(WovenMethod site, int index) {
         Long mask = site.fills.get(index);
         if (mask != null) {
             site.code.aload(site.frameSlot).loadConstant(mask);
-            site.hook("filled");
+            site.hook("filling");
         }
-        site.code.with(store);
     }
 
     private static boolean exposes(WovenMethod site, FieldInstruction access) {

@@ -18,7 +18,6 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -98,8 +97,8 @@ final class MethodWeaver {
         BitSet handlers = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
         ChangeSites changes = new ChangeSites(site, loops);
-        HandlerSites guards = new HandlerSites(site);
         UpdateSites updates = new UpdateSites(site);
+        HandlerSites guards = new HandlerSites(site);
         MonitorSites monitors = new MonitorSites(site);
         monitors.begin();
         SignalSites signals = new SignalSites(site);
@@ -118,18 +117,19 @@ final class MethodWeaver {
                 site.hook("poll");
             }
             signals.before(i);
+            FieldSites.markFill(site, i);
             changes.before(i);
             workers.before(i);
             if (listing.at(i) instanceof InvokeInstruction call) {
                 CallSites.before(site, i, call);
             }
-            updates.before(i);
             guards.before(i);
+            updates.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
             }
-            guards.after(i);
             updates.after(i);
+            guards.after(i);
             changes.after(i);
             workers.after(i);
         }
@@ -155,7 +155,6 @@ final class MethodWeaver {
         CodeElement element = listing.elements.get(index);
         switch (element) {
             case FieldInstruction access -> FieldSites.weave(site, index, access);
-            case ArrayStoreInstruction store -> FieldSites.weave(site, index, store);
             case InvokeInstruction call -> CallSites.weave(site, index, call);
             case InvokeDynamicInstruction call -> owner.lambdas.weave(code, call);
             case NewObjectInstruction made

@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.weave.analysis.JdkEffects;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
@@ -8,6 +9,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * the waits in which a pool's thread helps with other threads' tasks.
  */
 final class UpdateSites {
-    private static final Set<String> BULK =
-            Names.words("sort parallelSort replaceAll removeIf removeAll retainAll addAll putAll");
-    private static final Set<String> OF_HEAPS = Names.words("add offer remove poll");
+    private static final Set<String> STATIC_BULK = Names.words("sort parallelSort replaceAll addAll");
+    private static final Pattern CONTAINER =
+            Pattern.compile("java/util/.*(Collection|List|Set|Map|Queue|Deque|View|Vector|Stack|Hashtable|Properties)");
+    private static final Pattern CALLS_BACK = Pattern.compile("Ljava/util/(function/\\w+|Comparator|Collection|Map);");
     private static final Set<String> OF_MAPS = Names.words("compute computeIfAbsent computeIfPresent merge");
 
     private static final String HELPING = "helping";
@@ -54,22 +57,43 @@ final class UpdateSites {
         if (MAY_HELP.contains(name) && mayBeForkJoin(owner)) {
             return HELPING;
         }
-        if (!owner.startsWith("java/util/") || owner.startsWith("java/util/regex/")) {
-            return null;
-        }
         if (call.opcode() == Opcode.INVOKESTATIC) {
             boolean ofObjects = call.typeSymbol().parameterCount() > 0
                     && call.typeSymbol().parameterType(0).descriptorString().contains("L");
-            return ofObjects && BULK.contains(name) ? "updating" : null;
+            return ofObjects && owner.matches("java/util/\\w+") && STATIC_BULK.contains(name) ? "updating" : null;
         }
-        if (BULK.contains(name)) {
+        String jdk = name.equals(Names.CONSTRUCTOR) ? null : jdkOwner(call);
+        if (jdk == null || !JdkEffects.isChangeable(jdk) || !JdkEffects.changesReceiver(name)) {
+            return null;
+        }
+        if (OF_MAPS.contains(name)) {
+            return "updatingEntry";
+        }
+        // Any change that can run the application's code may be midway then, unless it is known not to be.
+        if (CONTAINER.matcher(jdk).matches()
+                && call.typeSymbol().parameterList().stream()
+                        .anyMatch(type ->
+                                CALLS_BACK.matcher(type.descriptorString()).matches())) {
             return "updating";
         }
-        if (OF_HEAPS.contains(name) && (owner.endsWith("Queue") || owner.endsWith("/Collection"))) {
-            // One that waits for its turn is not midway, and a snapshot must not wait for it.
-            return call.typeSymbol().parameterCount() < 2 ? "updatingHeap" : null;
+        boolean waits =
+                name.equals("take") || (name.equals("poll") && call.typeSymbol().parameterCount() > 0);
+        return !jdk.matches(".*(Queue|BlockingDeque|/Collection|/Iterator)")
+                ? null
+                : waits ? "takingFromHeap" : "updatingHeap";
+    }
+
+    /** The class of the JDK's whose method the call may run. */
+    private @Nullable String jdkOwner(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        if (!site.owner.hierarchy.isWoven(owner)) {
+            return owner;
         }
-        return OF_MAPS.contains(name) && owner.endsWith("Map") ? "updatingEntry" : null;
+        String inherited = site.owner.hierarchy.unwovenOwner(owner, name);
+        return inherited == null && call.opcode() == Opcode.INVOKEINTERFACE
+                ? JdkEffects.mayInherit(name, call.typeSymbol())
+                : inherited;
     }
 
     private boolean mayBeForkJoin(String type) {
@@ -106,19 +130,25 @@ final class UpdateSites {
         if (bracket != null) {
             Label done = site.code.newLabel();
             site.code.labelBinding(bracket.end).goto_(done).labelBinding(bracket.handler);
-            end(bracket, 0);
+            end(bracket, true);
             site.code.athrow().labelBinding(done);
-            end(bracket, 1);
+            end(bracket, false);
         }
     }
 
-    private void end(Bracket bracket, int completed) {
-        site.code.aload(bracket.begun);
+    /** If the call has thrown, that is on the stack. An interrupt ends only a wait, which leaves the container whole. */
+    private void end(Bracket bracket, boolean threw) {
         if (bracket.hook.equals(HELPING)) {
+            site.code.aload(bracket.begun);
             site.hook("helped");
-        } else {
-            site.code.loadConstant(completed);
-            site.hook("updated");
+            return;
         }
+        if (threw) {
+            site.code.dup().instanceOf(Names.desc(InterruptedException.class));
+        } else {
+            site.code.iconst_1();
+        }
+        site.code.aload(bracket.begun).swap();
+        site.hook("updated");
     }
 }

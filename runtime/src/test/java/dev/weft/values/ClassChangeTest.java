@@ -369,6 +369,24 @@ class ClassChangeTest {
                 .isEqualTo("Job[id=1]");
     }
 
+    /** leads/12 */
+    @Test
+    void anAddedFieldFindsWhatItReadsReady() throws Exception {
+        String members = "Map<String, Integer> rates = new HashMap<>(Map.of(\"km\", 7)); transient int tax = 2;"
+                + " Line line = new Line(); class Line { int count = rates.size(); %s } %s";
+        String added = members.formatted("int perKm = rates.getOrDefault(\"km\", 1) + tax;", "long fee = 10 * tax;");
+        assertThat(opened(members.formatted("", ""), added, "List.of(line.perKm, fee)"))
+                .isEqualTo("[9, 20]");
+    }
+
+    /** field/13 */
+    @Test
+    void anAddedFieldMayNotChangeSavedData() throws Exception {
+        String members = "List<String> orders = new ArrayList<>(List.of(\"a\"));";
+        refused(members, members + " String first = orders.remove(0);")
+                .hasMessageContainingAll("first", "changes saved data");
+    }
+
     @Test
     void aConstantThatCanChangeIsSavedAsItIs() throws Exception {
         Version version = new Version("static class N { private int n; static final N ONE = new N();"

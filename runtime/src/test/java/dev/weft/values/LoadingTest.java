@@ -180,6 +180,15 @@ class LoadingTest {
         }
     }
 
+    /** field/02 */
+    @Test
+    void soDoesAKeyThatHasComeToHoldItsSet() {
+        List<Object> inside = new ArrayList<>();
+        Set<Object> keys = new HashSet<>(Set.of(Optional.of(inside)));
+        inside.add(keys);
+        assertThat(reloaded(keys).size()).isOne();
+    }
+
     static final class Due implements Delayed {
         Long at;
 
@@ -264,6 +273,28 @@ class LoadingTest {
         List<?> loaded = (List<?>) codecs.load(Codecs.Holder.class, state).held;
         assertThat(loaded.get(0)).hasToString("{c=3, b=2, a=1}");
         assertThat(((Queue<?>) loaded.get(1)).peek()).isEqualTo("c");
+    }
+
+    record ByKey() implements Comparator<Codecs.Depot> {
+        static int sign = 1;
+
+        @Override
+        public int compare(Codecs.Depot one, Codecs.Depot other) {
+            return sign * one.key.compareTo(other.key);
+        }
+    }
+
+    @Test
+    void sharedKeysAreComparedOnlyAfterAnEditOfTheirOrder() {
+        List<Codecs.Depot> depots = List.of(codecs.depot("a"), codecs.depot("b"));
+        byte[] state = codecs.saveHolding(filled(new TreeSet<>(new ByKey()), depots));
+        ByKey.sign = -1;
+        assertThat(List.<Object>copyOf(keysOf(codecs.load(Codecs.Holder.class, state).held)))
+                .isEqualTo(depots);
+        String text = new String(state, StandardCharsets.ISO_8859_1);
+        state[text.indexOf("TreeSet") + "TreeSet".length() + 1]++; // the first byte of the head
+        assertThat(List.<Object>copyOf(keysOf(codecs.load(Codecs.Holder.class, state).held)))
+                .isEqualTo(depots.reversed());
     }
 
     static final class Scored implements Comparable<Scored> {
@@ -551,10 +582,20 @@ class LoadingTest {
         }
     }
 
+    static final class Clock {
+        transient long started;
+
+        Clock(long base) {
+            long now = base + 41;
+            started = now;
+        }
+    }
+
     /** field/19 */
     @Test
     void aPrimitiveTransientFieldGetsItsInitialiserOrIsRefused() {
         assertThat(reloaded(new Limiter())).usingRecursiveComparison().isEqualTo(new Limiter());
         assertThatThrownBy(() -> reloaded(new Dock())).hasMessageContainingAll("cannot save", "Dock.free");
+        assertThatThrownBy(() -> reloaded(new Clock(1))).hasMessageContainingAll("cannot save", "Clock.started");
     }
 }

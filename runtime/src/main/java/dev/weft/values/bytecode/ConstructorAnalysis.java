@@ -7,6 +7,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -97,13 +98,22 @@ public final class ConstructorAnalysis {
         for (MethodModel method : assigning(field)) {
             CodeElement last = null;
             for (CodeElement element : ClassFiles.code(method)) {
-                if (ClassFiles.assigns(element, field.getName()) && !isPlain.test(last)) {
+                if (ClassFiles.assigns(element, field.getName()) && (!isPlain.test(last) || isOwnLocal(last, method))) {
                     return false;
                 }
                 last = element instanceof TypeCheckInstruction ? last : element;
             }
         }
         return !assignElsewhere(field);
+    }
+
+    /** Whether it loads a local variable that is no parameter, and so holds what the method has worked out. */
+    private static boolean isOwnLocal(@Nullable CodeElement element, MethodModel method) {
+        return element instanceof LoadInstruction load
+                && load.slot()
+                        > method.methodTypeSymbol().parameterList().stream()
+                                .mapToInt(parameter -> TypeKind.from(parameter).slotSize())
+                                .sum();
     }
 
     /** Whether they put something into its value or start it. A method that also looks things up in it fills a cache. */

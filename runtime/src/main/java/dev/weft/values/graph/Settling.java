@@ -124,7 +124,7 @@ final class Settling {
                     if (node.codec().is(TypeCodec.SETTLES)) {
                         node.codec().settle(node);
                     }
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | StackOverflowError e) {
                     wrong.put(node, KeyErrors.thrownWhileSettling(e));
                 }
             }
@@ -135,7 +135,7 @@ final class Settling {
                             && !node.codec().isIntact(node, thorough)) {
                         wrong.put(node, KeyErrors.keysCollapsed());
                     }
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | StackOverflowError e) {
                     wrong.put(node, KeyErrors.thrownWhileSettling(e));
                 }
             }

@@ -1,9 +1,16 @@
 package dev.weft.values.jdk;
 
 import dev.weft.Shared;
+import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -21,11 +28,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sorted collection or a heap. It is filled in its saved order with no comparison, so ties stay as they were and nothing
  * can throw. Only if the finished graph shows that order to be wrong, as after an edit of the comparator, is it sorted anew.
+ *
+ * <p>To compare a shared object may be to load it, and with it all that its own collections compare. So the head of a collection
+ * of those has a hash of the classes that order them, and the order is checked only if that has changed.
  */
 @SuppressWarnings("unchecked")
 public class OrderedCodec extends CollectionCodec {
     private static final Comparator<Object> APPEND = (_, _) -> 1;
     private static final Comparator<Object> NATURAL = (a, b) -> ((Comparable<Object>) a).compareTo(b);
+
+    private static final int MOST_WRAPPERS = 16;
 
     /** Among the results of {@link #comparisons}. */
     private static final int THREW = 2;
@@ -51,6 +63,46 @@ public class OrderedCodec extends CollectionCodec {
     }
 
     @Override
+    public @Nullable Object[] write(Object value, WriteContext writer) {
+        @Nullable Object[] parts = super.write(value, writer);
+        if (beginsWithShared(parts)) {
+            writer.out().i32(hashOfOrder(parts));
+        }
+        return parts;
+    }
+
+    private boolean beginsWithShared(@Nullable Object[] parts) {
+        Object key = parts.length > offset() ? parts[offset()] : null;
+        return key != null && key.getClass().isAnnotationPresent(Shared.class);
+    }
+
+    private int hashOfOrder(@Nullable Object[] parts) {
+        return ClassFiles.hashOf(Objects.requireNonNull(parts[offset()]).getClass())
+                + (offset() == 0 ? 0 : hashOfCode(parts[0], MOST_WRAPPERS));
+    }
+
+    /** The JDK's comparators wrap the application's functions. */
+    private static int hashOfCode(@Nullable Object function, int depth) {
+        if (function == null || depth == 0) {
+            return 0;
+        }
+        int hash = ClassFiles.hashOf(function.getClass());
+        if (Classes.isJdk(function.getClass()) && function instanceof Comparator) {
+            for (Field field : Fields.of(function.getClass())) {
+                hash += hashOfCode(Fields.getter(field).apply(function), depth - 1);
+            }
+        }
+        return hash;
+    }
+
+    private boolean hasSameOrder(GraphNode node) {
+        In head = node.head();
+        return head.remaining() == Integer.BYTES
+                && beginsWithShared(node.parts())
+                && Bytes.i32(head.array(), head.position()) == hashOfOrder(node.parts());
+    }
+
+    @Override
     public void fill(GraphNode node, ReadContext reader) {
         append(node.value(), node.parts());
     }
@@ -65,7 +117,7 @@ public class OrderedCodec extends CollectionCodec {
     public boolean reorder(GraphNode node) {
         @Nullable Object[] parts = node.parts();
         try {
-            parts = isOutOfOrder(node.value(), parts) ? sorted(node.value(), parts) : parts;
+            parts = !hasSameOrder(node) && isOutOfOrder(node.value(), parts) ? sorted(node.value(), parts) : parts;
         } catch (RuntimeException _) {
             // Keys that cannot be compared stay where they were, as they do in one process.
         }
@@ -81,9 +133,6 @@ public class OrderedCodec extends CollectionCodec {
     private boolean isOutOfOrder(Object collection, @Nullable Object[] parts) {
         List<@Nullable Object> keys = keys(collection, parts);
         Comparator<@Nullable Object> order = order(parts);
-        if (hasShared(keys)) {
-            return false;
-        }
         for (int i = 1; i < keys.size(); i++) {
             Object before = keys.get(before(collection, i));
             if (order.compare(before, keys.get(i)) > 0 && order.compare(keys.get(i), before) < 0) {
@@ -93,7 +142,7 @@ public class OrderedCodec extends CollectionCodec {
         return false;
     }
 
-    /** To compare a shared object is to load it, and with it all that its own collections compare. */
+    /** A save should make no call. */
     private static boolean hasShared(List<@Nullable Object> keys) {
         return keys.stream()
                 .filter(Objects::nonNull)

@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.values.codec.KeyFaults;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
@@ -41,7 +42,8 @@ final class StandIn implements Comparable<StandIn> {
     private static int hashOf(Object key, int otherwise) {
         try {
             return key.hashCode();
-        } catch (RuntimeException _) {
+        } catch (RuntimeException | StackOverflowError e) {
+            KeyFaults.requireOwn(e);
             return otherwise;
         }
     }

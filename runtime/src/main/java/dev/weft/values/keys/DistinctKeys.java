@@ -54,7 +54,7 @@ public final class DistinctKeys {
             return !keys.add(key);
         } catch (ConcurrentModificationException e) {
             throw e;
-        } catch (RuntimeException _) {
+        } catch (RuntimeException | StackOverflowError _) {
             return false;
         }
     }

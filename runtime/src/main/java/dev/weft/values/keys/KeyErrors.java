@@ -1,5 +1,6 @@
 package dev.weft.values.keys;
 
+import dev.weft.values.codec.KeyFaults;
 import dev.weft.values.format.ValueException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ public final class KeyErrors {
                 cause);
     }
 
-    public static ValueException thrownWhileSettling(RuntimeException thrown) {
+    public static ValueException thrownWhileSettling(Throwable thrown) {
+        KeyFaults.requireOwn(thrown);
         return thrown instanceof ValueException known
                 ? known
                 : new ValueException(

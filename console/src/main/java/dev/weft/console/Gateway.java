@@ -64,17 +64,23 @@ final class Gateway implements AutoCloseable {
     /** The call's thread begins with the context, which is in the form of the W3C's headers. */
     Response start(String key, byte[] body, Map<String, String> context, Duration wait) throws InterruptedException {
         Claim claim = claim(key);
-        Invocation call = Invocation.parse(body, options.app().loader());
-        boolean lacksObject = call.lacksItsObject();
-        Room.Place place = lacksObject ? null : room.take(body.length);
-        // A retry gets the first call's state, even if that call has deleted the object, or the console is full.
-        Entry entry = place == null ? find(key, claim) : startClaiming(key, claim, call, context, place);
+        String digest = Invocation.digest(body);
+        // A retry gets the first call's state whatever has changed since, so nothing else is looked at before the
+        // claim.
+        Entry entry = find(key, claim);
         if (entry == null) {
-            throw lacksObject
-                    ? new HttpError(404, "there is no " + call.objectName() + "; check the key")
-                    : new HttpError(429, "this console runs as many calls as it has room for; try again later");
+            try {
+                entry = startClaiming(key, claim, digest, body, context);
+            } catch (HttpError refusal) {
+                entry = refusal.status == 503
+                        ? null
+                        : find(key, claim); // a first call beside this one may be the cause
+                if (entry == null) {
+                    throw refusal;
+                }
+            }
         }
-        if (!entry.request().equals(call.digest())) {
+        if (!entry.request().equals(digest)) {
             throw new HttpError(409, "that Idempotency-Key was used for another request; give each call its own");
         }
         return describe(key, follow(claim, entry, wait));
@@ -101,8 +107,16 @@ final class Gateway implements AutoCloseable {
         }
     }
 
-    private Entry startClaiming(String key, Claim claim, Invocation call, Map<String, String> context, Room.Place place)
+    private Entry startClaiming(String key, Claim claim, String digest, byte[] body, Map<String, String> context)
             throws InterruptedException {
+        Invocation call = Invocation.parse(body, options.app().loader());
+        if (call.lacksItsObject()) {
+            throw new HttpError(404, "there is no " + call.objectName() + "; check the key");
+        }
+        Room.Place place = room.take(body.length);
+        if (place == null) {
+            throw new HttpError(429, "this console runs as many calls as it has room for; try again later");
+        }
         CompletableFuture<Entry> claimed = new CompletableFuture<>();
         try {
             ContextCarrier.Scope caller = member().attach(context);
@@ -110,7 +124,7 @@ final class Gateway implements AutoCloseable {
                 Weft.start(call.name() + " (" + key + ")", () -> {
                     place.use(() -> {
                         try {
-                            run(claim, call, claimed);
+                            run(claim, digest, call, claimed);
                         } catch (RuntimeException | Error e) {
                             claimed.completeExceptionally(e);
                             throw e;
@@ -127,9 +141,9 @@ final class Gateway implements AutoCloseable {
         }
     }
 
-    private static void run(Claim claim, Invocation call, CompletableFuture<Entry> claimed) {
+    private static void run(Claim claim, String digest, Invocation call, CompletableFuture<Entry> claimed) {
         String self = Weft.currentThread().id();
-        Entry entry = Objects.requireNonNull(Entry.of(claim.claim(call.digest(), self)));
+        Entry entry = Objects.requireNonNull(Entry.of(claim.claim(digest, self)));
         claimed.complete(entry);
         if (entry.thread().equals(self)) {
             claim.settle(self, outcomeOf(call), System.currentTimeMillis());

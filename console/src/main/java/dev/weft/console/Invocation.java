@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -27,15 +28,13 @@ import tools.jackson.databind.type.TypeFactory;
  * A request for a call, checked and ready to run.
  *
  * @param mustExist whether the method or the request forbids making the object
- * @param digest the same for two requests that differ only in spacing or the order of their fields
  */
 record Invocation(
         Class<?> type,
         String key,
         boolean mustExist,
         Method method,
-        @Nullable Object[] arguments,
-        String digest) {
+        @Nullable Object[] arguments) {
     private static final Set<String> FIELDS = Set.of("class", "key", "method", "args", "mustExist");
     private static final String SHAPE =
             "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}, with or without \"mustExist\": true";
@@ -43,24 +42,38 @@ record Invocation(
     /** A body's tree can take 30 times its size, so only two of the largest are read at once. */
     private static final Semaphore BYTES_BEING_READ = new Semaphore(5 * HttpLimits.MAX_BODY_BYTES / 2);
 
-    /** Runs nothing on the cluster. */
+    /** The same for two requests that differ only in spacing or the order of their fields. It runs no application code. */
+    static String digest(byte[] body) throws InterruptedException {
+        return withTree(body, Invocation::digest);
+    }
+
+    /** Runs the arguments' constructors. */
     static Invocation parse(byte[] body, ClassLoader application) throws InterruptedException {
+        Invocation call = withTree(body, request -> check(request, application));
+        return new Invocation(
+                call.type, call.key, call.mustExist, call.method, arguments(call.type, call.method, body));
+    }
+
+    private static <T> T withTree(byte[] body, Function<JsonNode, T> reader) throws InterruptedException {
         // A body that fits goes ahead of a larger one that waits.
         BYTES_BEING_READ.acquire(body.length);
         try {
-            return read(body, application);
+            return reader.apply(tree(body));
         } finally {
             BYTES_BEING_READ.release(body.length);
         }
     }
 
-    private static Invocation read(byte[] body, ClassLoader application) {
-        JsonNode request;
+    private static JsonNode tree(byte[] body) {
         try {
-            request = AppJson.MAPPER.readTree(body);
+            return AppJson.MAPPER.readTree(body);
         } catch (JacksonException e) {
             throw new HttpError(400, "the body is not JSON (" + e.getOriginalMessage() + "); " + SHAPE, e);
         }
+    }
+
+    /** The call, as yet without its arguments. */
+    private static Invocation check(JsonNode request, ClassLoader application) {
         JsonNode args = request.path("args");
         JsonNode mustExist = request.path("mustExist");
         String flaw = flaw(request);
@@ -79,8 +92,7 @@ record Invocation(
                         || Objects.requireNonNull(method.getAnnotation(Exposed.class))
                                 .mustExist(),
                 method,
-                arguments(type, method, body),
-                digest(request));
+                new Object[0]);
     }
 
     /** Null if the request has the right fields, of the right types. */

@@ -2,6 +2,7 @@ package dev.weft.console;
 
 import dev.weft.Weft;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,7 @@ import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.deser.std.FromStringDeserializer;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.NopAnnotationIntrospector;
+import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.type.MapType;
 
 /** Where {@link AppJson} reads more strictly than Jackson would. */
@@ -84,6 +86,12 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
                 || (usual instanceof BeanDeserializerBase && AppJson.hidesItsFields(type))) {
             return new FromText(type, AppJson.noJsonFor(type), (_, _) -> null);
         }
+        if (usual instanceof BeanDeserializerBase) {
+            return new Shaped(usual, JsonToken.START_OBJECT);
+        }
+        if (type == Path.class) {
+            return new FromText(type, "give it as a string", (in, _) -> Path.of(in.getString()));
+        }
         return CharSequence.class.isAssignableFrom(type)
                         || ZoneId.class.isAssignableFrom(type)
                         || TEXTS.contains(type)
@@ -99,6 +107,14 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
         return type.hasRawClass(Month.class)
                 ? new FromText(Month.class, "give its name, such as MARCH", (in, _) -> Month.valueOf(in.getString()))
                 : usual;
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyArrayDeserializer(
+            DeserializationConfig config, ArrayType type, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
+        return type.hasRawClass(byte[].class) || type.hasRawClass(char[].class)
+                ? usual
+                : new Shaped(usual, JsonToken.START_ARRAY);
     }
 
     @Override
@@ -175,6 +191,31 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
             } catch (JacksonException e) {
                 return context.handleWeirdKey(type.getRawClass(), key, "%s", e.getOriginalMessage());
             }
+        }
+    }
+
+    /**
+     * Takes only an array, or only an object. Jackson would read a string as the Base64 of an array of fractions, and put a
+     * number through any constructor that takes one.
+     */
+    private static final class Shaped extends DelegatingDeserializer {
+        private final JsonToken start;
+
+        Shaped(ValueDeserializer<?> usual, JsonToken start) {
+            super(usual);
+            this.start = start;
+        }
+
+        @Override
+        protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
+            return new Shaped(usual, start);
+        }
+
+        @Override
+        public Object deserialize(JsonParser in, DeserializationContext context) {
+            return in.hasToken(start)
+                    ? super.deserialize(in, context)
+                    : context.reportInputMismatch(handledType(), "it must begin with %s", start.asString());
         }
     }
 

@@ -2,8 +2,12 @@ package dev.weft.console;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import java.io.File;
+import java.nio.file.Path;
 import java.time.Month;
 import java.time.Year;
+import java.util.Date;
+import java.util.Map;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
@@ -31,7 +35,13 @@ final class JsonWriting extends ValueSerializerModifier {
         if (LogicalThread.class.isAssignableFrom(type)) {
             return new AsText(thread -> ((LogicalThread<?>) thread).id());
         }
-        if (type == Year.class || type == Month.class) {
+        boolean isJdks = type.getModule().isNamed();
+        // Jackson would write these as the type that they extend, without their own fields.
+        if ((Date.class.isAssignableFrom(type) && type != Date.class)
+                || (!isJdks && (Number.class.isAssignableFrom(type) || Map.Entry.class.isAssignableFrom(type)))) {
+            return new Refusal();
+        }
+        if (type == Year.class || type == Month.class || type == File.class || Path.class.isAssignableFrom(type)) {
             return new AsText(Object::toString);
         }
         boolean byFields = usual instanceof BeanSerializerBase

@@ -3,9 +3,12 @@ package dev.weft.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Timestamp;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -152,9 +155,29 @@ class AppJsonTest {
         Crate crate();
 
         Object anything();
+
+        Money money();
+
+        Leg leg();
+
+        Path path();
+
+        File file();
+
+        Timestamp stamp();
     }
 
     record Load(byte axles, String name) {}
+
+    record Money(long cents) {
+        Money(double euros) {
+            this(Math.round(euros * 100));
+        }
+
+        public static Money valueOf(String euros) {
+            return new Money(Double.parseDouble(euros));
+        }
+    }
 
     record Leg(Leg road, Leg rail) {}
 
@@ -249,6 +272,12 @@ class AppJsonTest {
             byDouble    | {"1.0":"a","1.00":"b"}
             byDecimal   | {"1.0":"a","1.00":"b"}
             byDuration  | {"PT1M":"a","PT60S":"b"}
+            money       | 500
+            money       | 5.5
+            money       | "5"
+            floats      | "AAAAAA=="
+            path        | 5
+            stamp       | "2031-02-03T23:00:00.123456Z"
             byLoad      | {"a":"a"}
             """)
     void whatDoesNotFitIsRefused(String type, String json) {
@@ -281,6 +310,12 @@ class AppJsonTest {
             month    | "MARCH"
             day      | "MONDAY"
             aDouble  | -0.0
+            money    | {"cents":500}
+            leg      | {"road":{"road":null,"rail":null},"rail":null}
+            floats   | [0.5]
+            path     | "rates/north.csv"
+            file     | "rates/north.csv"
+            zoned    | "2031-02-03T23:00:00+01:00[Europe/Berlin]"
             speed    | "URGENT"
             bySpeed  | {"HIGH":"a","URGENT":"b"}
             enumMap  | {"HIGH":"a","URGENT":"b"}
@@ -322,6 +357,7 @@ class AppJsonTest {
                 Map.of(new Load((byte) 1, "a"), 1),
                 BitSet.valueOf(new byte[] {5}),
                 new AtomicIntegerArray(2),
+                new Timestamp(5),
                 List.of(new StringJoiner(",").add("a")))) {
             assertThat(Outcomes.returned(result))
                     .as(result.getClass().getName())

@@ -37,12 +37,16 @@ final class ContextCodec {
             if (room < 0) {
                 leftOut.accept(key);
             } else if (value == null) {
-                out.string(key).bool(false);
+                writeRemoval(key, out);
             } else {
                 out.string(key).bool(true).string(value);
             }
         }
         return out.toBytes();
+    }
+
+    static void writeRemoval(String key, Out out) {
+        out.string(key).bool(false);
     }
 
     /** Text that is far too long is not encoded just to be measured. */

@@ -6,6 +6,7 @@ import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.wire.Out;
 import java.lang.ScopedValue.CallableOp;
 import java.util.HashMap;
 import java.util.Map;
@@ -85,7 +86,16 @@ public final class Contexts implements ThreadContext {
 
     private byte[] detach(Map<String, String> arrived, ContextCarrier.Scope scope) {
         try {
-            return encode(ContextCodec.changes(arrived, current()));
+            Map<String, @Nullable String> changes = ContextCodec.changes(arrived, current());
+            // The caller must not go on with the old value of an entry whose new one is too large to send.
+            Out removals = new Out();
+            byte[] fitting = ContextCodec.encode(changes, key -> {
+                warnOfSize(key);
+                if (arrived.containsKey(key)) {
+                    ContextCodec.writeRemoval(key, removals);
+                }
+            });
+            return removals.raw(fitting, 0, fitting.length).toBytes();
         } finally {
             scope.close();
         }
@@ -150,15 +160,17 @@ public final class Contexts implements ThreadContext {
     }
 
     private byte[] encode(Map<String, ? extends @Nullable String> context) {
-        return ContextCodec.encode(context, key -> {
-            if (!warnedOfSize.getAndSet(true)) {
-                LOG.warn(
-                        "A thread's context is over {} bytes, so its entry {} was not sent to the next process. Keep"
-                                + " large values out of the MDC and the baggage. This is logged once.",
-                        ContextCodec.MAX_BYTES,
-                        key.replaceAll("\\p{Cc}", "?").replaceFirst("(.{100}).+", "$1…"));
-            }
-        });
+        return ContextCodec.encode(context, this::warnOfSize);
+    }
+
+    private void warnOfSize(String key) {
+        if (!warnedOfSize.getAndSet(true)) {
+            LOG.warn(
+                    "A thread's context is over {} bytes, so its entry {} was not sent to the next process. Keep"
+                            + " large values out of the MDC and the baggage. This is logged once.",
+                    ContextCodec.MAX_BYTES,
+                    key.replaceAll("\\p{Cc}", "?").replaceFirst("(.{100}).+", "$1…"));
+        }
     }
 
     private void run(Runnable step) {

@@ -53,6 +53,24 @@ class ContextsTest {
         assertThat(tried).containsExactly("capture", "attach", "beginThread", "capture", "attach", "update");
     }
 
+    /** Shows connect/04. */
+    @Test
+    @SuppressWarnings("unchecked")
+    void anEntryThatACallReplacesWithOneTooLargeIsTakenFromTheCaller() {
+        ContextCarrier carrier = stub(ContextCarrier.class, (_, method, args) -> {
+            if (method.getName().equals("capture")) {
+                ((Map<String, String>) args[0]).putAll(Map.of("id", "x".repeat(9_000), "step", "2"));
+            }
+            return (ContextCarrier.Scope) () -> {};
+        });
+        byte[] changes = new Contexts(carrier, THREADS, "node-1")
+                .attach(ContextCodec.encode(Map.of("id", "A"), _ -> {}))
+                .detach();
+        assertThat(ContextCodec.decodeChanges(changes))
+                .containsEntry("id", null)
+                .containsEntry("step", "2");
+    }
+
     private static <T> T stub(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }

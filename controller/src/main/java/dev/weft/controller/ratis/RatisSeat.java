@@ -9,9 +9,7 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Address;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,7 +37,6 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +57,7 @@ final class RatisSeat {
     private final LogReader reader = new LogReader(this);
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
-    private final AtomicInteger handOvers = new AtomicInteger();
+    private final Successors successors = new Successors();
     private final AtomicBoolean changingVoters = new AtomicBoolean();
 
     /** Looks since the oldest proposal that no commit has followed, or 0 if there is none. */
@@ -206,34 +203,28 @@ final class RatisSeat {
      * because the election still compares the logs.
      */
     private void handOver(RaftServer.Division member) {
-        // A peer may agree and still not win, as when its own disk is stalled, so no peer is always first.
-        List<RaftPeer> peers = new ArrayList<>(member.getRaftConf().getCurrentPeers());
-        Collections.rotate(peers, handOvers.getAndIncrement());
-        for (RaftPeer peer : peers) {
-            var request = StartLeaderElectionRequestProto.newBuilder()
-                    .setServerRequest(RaftRpcRequestProto.newBuilder()
-                            .setRequestorId(member.getId().toByteString())
-                            .setReplyId(peer.getId().toByteString())
-                            .setRaftGroupId(RaftGroupIdProto.newBuilder()
-                                    .setId(member.getMemberId().getGroupId().toByteString())))
-                    .setLeaderLastEntry(
-                            TermIndexProto.newBuilder().setTerm(member.getInfo().getCurrentTerm()))
-                    .build();
-            try {
-                if (member.getInfo().isLeader()
-                        && !peer.getId().equals(member.getId())
-                        && member.getRaftServer()
-                                .getServerRpc()
-                                .startLeaderElection(request)
-                                .getServerReply()
-                                .getSuccess()) {
-                    log.warn("Handed over the lead: this controller's disk or loop was stalled");
-                    return;
-                }
-            } catch (IOException | StatusRuntimeException e) {
-                log.debug("{} cannot take over: {}", peer, e.toString());
-            }
+        if (successors.anyAgrees(member.getRaftConf().getCurrentPeers(), peer -> standsForElection(member, peer))) {
+            log.warn("Handed over the lead: this controller's disk or loop was stalled");
         }
+    }
+
+    private static boolean standsForElection(RaftServer.Division member, RaftPeer peer) throws IOException {
+        var request = StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(member.getId().toByteString())
+                        .setReplyId(peer.getId().toByteString())
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                .setId(member.getMemberId().getGroupId().toByteString())))
+                .setLeaderLastEntry(
+                        TermIndexProto.newBuilder().setTerm(member.getInfo().getCurrentTerm()))
+                .build();
+        return member.getInfo().isLeader()
+                && !peer.getId().equals(member.getId())
+                && member.getRaftServer()
+                        .getServerRpc()
+                        .startLeaderElection(request)
+                        .getServerReply()
+                        .getSuccess();
     }
 
     private void forgetWaits() {

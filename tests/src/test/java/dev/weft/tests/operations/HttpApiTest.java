@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.Exposed;
 import dev.weft.Shared;
+import dev.weft.Weft;
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
@@ -58,8 +59,22 @@ class HttpApiTest {
         }
 
         @Exposed
+        public int restock(Delivery delivery) {
+            return delivery.loads();
+        }
+
+        @Exposed
         public Map<Yard, Integer> echo(Map<Yard, Integer> levels) {
             return levels;
+        }
+    }
+
+    /** Making one has an effect, and can be done only once. */
+    public record Delivery(Yard yard, int loads) {
+        public Delivery {
+            if (Weft.nodeName().startsWith("console") && yard.load() > 1) {
+                throw new IllegalArgumentException("it has been delivered");
+            }
         }
     }
 
@@ -229,6 +244,16 @@ class HttpApiTest {
                 .isEqualTo("succeeded");
         assertThat(web.call(fresh(), 60, body(Stock.class, "level", "7")).field("result"))
                 .isEqualTo("12");
+    }
+
+    /** Shows connect/02. */
+    @Test
+    void aRetryMakesNoArguments() throws Exception {
+        String restock = body(Stock.class, "restock", "{\"yard\": \"" + key + "\", \"loads\": 4}");
+        Web.Answer first = web.call(key, 60, restock);
+        assertThat(first.field("result")).as(first.text()).isEqualTo("4");
+        assertThat(web.call(key, 60, restock)).isEqualTo(first);
+        assertThat(loads()).isOne();
     }
 
     /** Shows clients/03. */

@@ -72,7 +72,7 @@ public final class Attempts<V> implements Callable<V> {
     }
 
     private LogicalThread<V> startAttempt(int number) {
-        String title = "attempt " + number + " of " + backend.currentThread().id();
+        String title = "attempt " + number + " of " + backend.describeCurrentThread();
         return backend.startStandIn(name == null ? title : name + ", " + title, task);
     }
 

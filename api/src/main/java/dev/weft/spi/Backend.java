@@ -22,6 +22,9 @@ public interface Backend {
 
     LogicalThread<?> currentThread();
 
+    /** The calling thread's ID, as text for people. Unlike {@link #currentThread}, it keeps no result for later joins. */
+    String describeCurrentThread();
+
     LogicalThread<?> thread(String id);
 
     /**

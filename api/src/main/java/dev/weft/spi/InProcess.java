@@ -275,6 +275,11 @@ final class InProcess implements Backend, TestSession {
     }
 
     @Override
+    public String describeCurrentThread() {
+        return threads.describeCurrent();
+    }
+
+    @Override
     public LogicalThread<?> thread(String id) {
         return threads.find(id);
     }

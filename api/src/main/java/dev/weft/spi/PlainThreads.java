@@ -43,11 +43,35 @@ final class PlainThreads {
             plain.thrown = thrown;
         }
         synchronized (ended) {
-            ended.add(plain.id);
-            if (ended.size() > REMEMBERED) {
-                byId.remove(ended.remove());
+            plain.isOver = true;
+            if (plain.isNamed) {
+                remember(plain);
+            } else {
+                byId.remove(plain.id);
             }
         }
+    }
+
+    /** A result may be of any size, so it is kept only if the application has the ID to ask for it. */
+    private void name(Plain<?> plain) {
+        synchronized (ended) {
+            if (plain.isOver && !plain.isNamed) {
+                remember(plain);
+            }
+            plain.isNamed = true;
+        }
+    }
+
+    private void remember(Plain<?> plain) {
+        byId.put(plain.id, plain);
+        ended.add(plain.id);
+        if (ended.size() > REMEMBERED) {
+            byId.remove(ended.remove());
+        }
+    }
+
+    String describeCurrent() {
+        return ((Plain<?>) current()).id;
     }
 
     LogicalThread<?> current() {
@@ -90,7 +114,7 @@ final class PlainThreads {
     }
 
     /** The outcome is read only after the thread has been joined. */
-    private static final class Plain<V> implements LogicalThread<V> {
+    private final class Plain<V> implements LogicalThread<V> {
         final String id;
         volatile Thread thread = Thread.currentThread();
 
@@ -103,12 +127,17 @@ final class PlainThreads {
         private @Nullable LogicalThread<?> standIn;
         private boolean wasInterrupted;
 
+        // Guarded by the queue of ended threads.
+        private boolean isNamed;
+        private boolean isOver;
+
         Plain(String id) {
             this.id = id;
         }
 
         @Override
         public String id() {
+            name(this);
             return id;
         }
 
@@ -150,7 +179,7 @@ final class PlainThreads {
 
         @Override
         public String toString() {
-            return "LogicalThread[" + id + "]";
+            return "LogicalThread[" + id() + "]";
         }
     }
 }

@@ -26,7 +26,7 @@ final class PlainTimers implements TimerClock.Schedule {
     private final PriorityQueue<Pending> byTime =
             new PriorityQueue<>(Comparator.comparingLong(it -> it.wakeUp.dueMillis()));
 
-    /** Those that are due, but await a thread's end or another firing of their object. */
+    /** Those that await a thread's end, or that are due but await another firing of their object. */
     private final List<Pending> blocked = new ArrayList<>();
 
     private final Set<Target> firing = new HashSet<>();
@@ -39,7 +39,7 @@ final class PlainTimers implements TimerClock.Schedule {
     }
 
     synchronized void keep(Target target, WakeUp wakeUp) {
-        byTime.add(new Pending(target, wakeUp));
+        (wakeUp.thread().isEmpty() ? byTime : blocked).add(new Pending(target, wakeUp));
         if (daemon == null) {
             daemon = Thread.ofPlatform().daemon().name("weft-timers").start(this::look);
         }
@@ -68,12 +68,13 @@ final class PlainTimers implements TimerClock.Schedule {
     }
 
     private boolean tryToStart(Pending pending) {
-        if (threads.isAlive(pending.wakeUp.thread()) || !firing.add(pending.target)) {
+        boolean lives = threads.isAlive(pending.wakeUp.thread());
+        if ((lives && pending.wakeUp.dueMillis() > clock.nowMillis()) || !firing.add(pending.target)) {
             return false;
         }
         var _ = threads.start("weft-timer", () -> {
             try {
-                pending.target.fire(pending.wakeUp);
+                pending.target.fire(lives ? pending.wakeUp.lapsed() : pending.wakeUp);
                 return null;
             } finally {
                 fired(pending.target);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public abstract class TimerOwner {
 
     /** Cancelling removes no wake-up, so this is how long a needless one can stay. */
     private static final long LATEST_WAKE_UP_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+    /** Most timers for a thread's end are soon cancelled, though the thread may live for ever. So its first wake-up lapses early. */
+    private static final long FIRST_WATCH_MILLIS = TimeUnit.SECONDS.toMillis(10);
 
     /** A wake-up that the table forgets still comes. It only cannot spare a later one. */
     private static final int LISTED_WAKE_UPS = 4;
@@ -87,7 +91,7 @@ public abstract class TimerOwner {
     public final void setOnEnd(String name, String thread) {
         requireRoom(name);
         if (!table().awaits(thread)) {
-            keep(newWakeUp(0, thread));
+            ensureWatch(thread, FIRST_WATCH_MILLIS);
         }
         store(table().with(new Timer(name, 0, thread, 0)));
     }
@@ -104,16 +108,12 @@ public abstract class TimerOwner {
     /**
      * Fires the timer that is due first, if any is. One hold fires one timer, so that each is saved on its own.
      *
-     * @param wakeUps each is due, or its thread has ended
+     * @param wakeUps each is due, or its thread has ended, or it has {@linkplain WakeUp#lapsed lapsed}
      * @param failedBefore whether the last call for them was undone. The first timer is then put off instead, so that
      *     one whose thread always fails does not keep the others from firing
      */
     public final Fired fire(Object object, List<WakeUp> wakeUps, boolean failedBefore) {
-        for (WakeUp wakeUp : wakeUps) {
-            if (!wakeUp.thread().isEmpty() && table().awaits(wakeUp.thread())) {
-                store(table().ended(wakeUp.thread(), nowMillis()));
-            }
-        }
+        wakeUps.stream().filter(it -> !it.thread().isEmpty()).forEach(this::endWatch);
         Timer timer = firstDue();
         if (timer == null) {
             useUp(wakeUps);
@@ -127,6 +127,38 @@ public abstract class TimerOwner {
             useUp(wakeUps);
         }
         return new Fired(timer.name(), failures, thrown, usedUp);
+    }
+
+    /** The wake-up leaves the table at once, since a timer's method may await its thread again before it is dropped. */
+    private void endWatch(WakeUp watch) {
+        unlist(it -> it.id() == watch.id());
+        if (!table().awaits(watch.thread())) {
+            return;
+        }
+        if (watch.isLapsed()) {
+            ensureWatch(watch.thread(), LATEST_WAKE_UP_MILLIS);
+        } else {
+            store(table().ended(watch.thread(), nowMillis()));
+        }
+    }
+
+    /** Lists one wake-up for each thread, so that all the jobs of a pool's thread share it. */
+    private void ensureWatch(String thread, long millis) {
+        long now = nowMillis();
+        unlist(it -> it.thread().equals(thread) && it.dueMillis() <= now);
+        if (table().wakeUps().stream().noneMatch(it -> it.thread().equals(thread))) {
+            WakeUp watch = newWakeUp(now + millis, thread);
+            keep(watch);
+            store(table().withWakeUps(Stream.concat(table().wakeUps().stream(), Stream.of(watch))
+                    .toList()));
+        }
+    }
+
+    private void unlist(Predicate<WakeUp> gone) {
+        if (table().wakeUps().stream().anyMatch(gone)) {
+            store(table().withWakeUps(
+                            table().wakeUps().stream().filter(gone.negate()).toList()));
+        }
     }
 
     private @Nullable Timer firstDue() {
@@ -160,11 +192,7 @@ public abstract class TimerOwner {
     }
 
     private void useUp(List<WakeUp> wakeUps) {
-        List<WakeUp> left =
-                table().wakeUps().stream().filter(it -> !wakeUps.contains(it)).toList();
-        if (left.size() < table().wakeUps().size()) {
-            store(table().withWakeUps(left));
-        }
+        unlist(wakeUps::contains);
         Timer first = table().first();
         if (first != null) {
             ensureWakeUp(first.dueMillis());
@@ -174,14 +202,17 @@ public abstract class TimerOwner {
     /** A listed wake-up whose time has passed is not trusted: a version of the class without timers may have used it up. */
     private void ensureWakeUp(long dueMillis) {
         long now = nowMillis();
-        List<WakeUp> ahead =
-                table().wakeUps().stream().filter(it -> it.dueMillis() > now).toList();
+        List<WakeUp> ahead = table().wakeUps().stream()
+                .filter(it -> it.thread().isEmpty() && it.dueMillis() > now)
+                .toList();
         if (ahead.isEmpty() || ahead.getFirst().dueMillis() > dueMillis) {
             WakeUp wakeUp = newWakeUp(Math.min(dueMillis, now + LATEST_WAKE_UP_MILLIS), "");
             keep(wakeUp);
-            store(table().withWakeUps(Stream.concat(Stream.of(wakeUp), ahead.stream())
-                    .limit(LISTED_WAKE_UPS)
-                    .toList()));
+            Stream<WakeUp> byClock =
+                    Stream.concat(Stream.of(wakeUp), ahead.stream()).limit(LISTED_WAKE_UPS);
+            Stream<WakeUp> watches =
+                    table().wakeUps().stream().filter(it -> !it.thread().isEmpty());
+            store(table().withWakeUps(Stream.concat(byClock, watches).toList()));
         }
     }
 

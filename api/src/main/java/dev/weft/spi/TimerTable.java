@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * of these records and their components are in saved states; see {@code docs/formats.md}.
  *
  * @param timers sorted by name
- * @param wakeUps some of the object's wake-ups by the clock that have not been used up, earliest first
+ * @param wakeUps some of the object's wake-ups that have not been used up. Those by the clock come earliest first
  */
 public record TimerTable(List<Timer> timers, List<WakeUp> wakeUps) {
     public static final TimerTable EMPTY = new TimerTable(List.of(), List.of());
@@ -31,10 +31,22 @@ public record TimerTable(List<Timer> timers, List<WakeUp> wakeUps) {
      * A promise by the backend to come to an object, and to go on coming until its due timers have fired. It is kept
      * outside the object, so that it is found without loading that.
      *
-     * @param thread the ID of a thread whose end it awaits, or empty if it goes by the clock
+     * @param dueMillis when it comes at the latest, by the wall clock
+     * @param thread the ID of a thread at whose end it comes sooner, or empty if it goes by the clock alone
      * @param id random, so that a wake-up which is used up is never taken for a new one
      */
-    public record WakeUp(long dueMillis, String thread, long id) {}
+    public record WakeUp(long dueMillis, String thread, long id) {
+        private static final long LAPSED = -1;
+
+        /** What the object is told if the time has come before the thread's end. It is never stored. */
+        public WakeUp lapsed() {
+            return new WakeUp(LAPSED, thread, id);
+        }
+
+        boolean isLapsed() {
+            return dueMillis == LAPSED;
+        }
+    }
 
     public List<String> names() {
         return timers.stream().map(Timer::name).toList();

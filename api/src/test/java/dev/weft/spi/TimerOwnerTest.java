@@ -28,6 +28,31 @@ class TimerOwnerTest {
         }
     }
 
+    /** stress/07 */
+    @Test
+    void theCancelledTimersOfALivingThreadShareOneWakeUpWhichLapses() {
+        World world = new World(new Random(0));
+        for (int job = 0; job < 100; job++) {
+            world.setOnEnd("plan", "1-" + job % 10);
+            world.cancel("plan");
+        }
+        assertThat(world.kept).hasSize(10).allMatch(it -> it.dueMillis() < world.now + DAY);
+
+        world.setOnEnd("plan", "1-3");
+        world.now += DAY;
+        List<WakeUp> lapsed = world.kept.stream().map(WakeUp::lapsed).toList();
+        world.kept.clear();
+        assertThat(world.fire(new Bell(world), lapsed, false)).isEqualTo(TimerOwner.Fired.NOTHING);
+        assertThat(world.kept).extracting(WakeUp::thread).containsExactly("1-3");
+
+        world.expected.put("plan", world.now);
+        assertThat(world.fire(new Bell(world), List.of(world.kept.removeFirst()), false)
+                        .timer())
+                .isEqualTo("plan");
+        world.setOnEnd("again", "1-3");
+        assertThat(world.kept).extracting(WakeUp::thread).contains("1-3");
+    }
+
     @Test
     void theNamesThatSavedStatesHoldStayAsTheyAre() {
         assertThat(Stream.of(Timers.class, TimerTable.class, TimerTable.Timer.class, WakeUp.class)

@@ -1,8 +1,9 @@
 package dev.weft.loop;
 
+import java.util.List;
 import java.util.Queue;
 
-/** Tells from the age of the ready queue whether the process is overloaded. It only steers, so races do no harm. */
+/** Tells from the age of the queues for a carrier whether the process is overloaded. It only steers, so races do no harm. */
 final class Backlog {
     /** A process is overloaded if its ready threads all wait this long, and for longer than a hiccup takes to clear. */
     private static final long LAG_NANOS = 50_000_000;
@@ -10,6 +11,9 @@ final class Backlog {
     private static final long STANDING_NANOS = 40_000_000;
 
     private final Queue<Task> ready;
+
+    /** The queues that go ahead of the ready one. After a mass cancel they have all the work. */
+    private final List<Queue<Task>> ahead;
 
     /** The loop's last look at the clock, and its last look that found no long wait in the queue. */
     private long coarseNanos = System.nanoTime();
@@ -19,7 +23,10 @@ final class Backlog {
     /** The last batch left no thread waiting. The loop may have slept since, which a newer thread has not waited for. */
     private boolean drained;
 
-    Backlog(Queue<Task> ready) {
+    private boolean drainedAhead;
+
+    Backlog(Queue<Task> ready, List<Queue<Task>> ahead) {
+        this.ahead = ahead;
         this.ready = ready;
     }
 
@@ -29,14 +36,26 @@ final class Backlog {
 
     void batchBegins(long now) {
         coarseNanos = now;
-        Task first = ready.peek();
-        if (drained || first == null || now - first.queuedNanos < LAG_NANOS) {
+        boolean lags = !drained && lags(ready, now);
+        for (int i = 0; i < ahead.size() && !drainedAhead; i++) {
+            lags |= lags(ahead.get(i), now);
+        }
+        if (!lags) {
             promptNanos = now;
         }
     }
 
+    private static boolean lags(Queue<Task> queue, long now) {
+        Task first = queue.peek();
+        return first != null && now - first.queuedNanos >= LAG_NANOS;
+    }
+
     void batchEnds() {
         drained = ready.isEmpty();
+        drainedAhead = true;
+        for (int i = 0; i < ahead.size(); i++) {
+            drainedAhead &= ahead.get(i).isEmpty();
+        }
     }
 
     boolean isDrained() {

@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -70,7 +71,7 @@ final class Scheduler {
     private final Queue<Task> interrupted = new ConcurrentLinkedQueue<>();
     private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
 
-    final Backlog backlog = new Backlog(ready);
+    final Backlog backlog = new Backlog(ready, List.of(urgent, interrupted));
 
     /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
     private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();

@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import dev.weft.thread.jvm.HeapUse;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.ThreadLocalRandom;
@@ -33,6 +34,7 @@ public final class HeapKeeper {
     private HeapKeeper() {}
 
     public static void startIfWanted() {
+        HeapUse.watch();
         if (Boolean.getBoolean("weft.collectWhenDoubled")) {
             Thread.ofPlatform().name("weft-heap").daemon().start(HeapKeeper::keep);
         }

@@ -12,6 +12,7 @@ import dev.weft.spi.TimerOwner;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -88,7 +89,14 @@ final class ClusterBackend implements Backend {
 
     @Override
     public LogicalThread<?> currentThread() {
-        return new ThreadHandle<>(space, threads.current(), null);
+        ThreadId id = threads.current();
+        Objects.requireNonNull(ThreadSegments.of(Thread.currentThread())).markNamed();
+        return new ThreadHandle<>(space, id, null);
+    }
+
+    @Override
+    public String describeCurrentThread() {
+        return threads.current().toString();
     }
 
     @Override

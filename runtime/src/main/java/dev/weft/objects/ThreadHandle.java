@@ -27,6 +27,9 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
 
     @Override
     public String id() {
+        if (started != null) {
+            started.markNamed();
+        }
         return id.toString();
     }
 
@@ -94,6 +97,6 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
 
     @Override
     public String toString() {
-        return "LogicalThread[" + id + "]";
+        return "LogicalThread[" + id() + "]";
     }
 }

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Starts, interrupts and joins other threads for the calling one. Each method may block, and runs without the lock.
  */
 final class OtherThreads {
+    private static final long PROBE_NANOS = 500 * Limits.MILLI;
+
     private final ThreadRuntime runtime;
     private final CurrentIncarnation current;
     private final Loop loop;
@@ -138,7 +140,7 @@ final class OtherThreads {
                 Objects.requireNonNull(own).await(nanos);
                 return own;
             }
-            return outcome(thread, answer(query, nanos));
+            return outcome(thread, answer(here, query, nanos));
         } catch (ExecutionException e) {
             throw new ThreadFailedError(
                     "" + Objects.requireNonNull(e.getCause()).getMessage());
@@ -194,14 +196,23 @@ final class OtherThreads {
         }
     }
 
-    /** A thread that has ended is joined however short the limit is, though the answer takes a round trip. */
-    private Reply answer(Joins.Query query, long nanos)
+    /** As in one process, neither the limit nor the interrupt status stops the join of a thread that has ended. */
+    private Reply answer(ThreadParts here, Joins.Query query, long nanos)
             throws InterruptedException, ExecutionException, TimeoutException {
+        if (Thread.interrupted()) {
+            if (!hasEnded(here, query)) {
+                throw new InterruptedException();
+            }
+            Reply reply = query.reply().get();
+            Thread.currentThread().interrupt();
+            runtime.poll(); // a dead thread is woken by an interrupt
+            return reply;
+        }
         if (nanos != Long.MAX_VALUE) {
             try {
                 return query.reply().get(nanos, TimeUnit.NANOSECONDS);
             } catch (TimeoutException e) {
-                if (isAlive(query.thread())) {
+                if (!hasEnded(here, query)) {
                     throw new TimeoutException("thread " + query.thread() + " has not ended");
                 }
             }
@@ -211,6 +222,24 @@ final class OtherThreads {
             return query.reply().get();
         } finally {
             ThreadSegments.joining(null);
+        }
+    }
+
+    /** That takes a round trip. The thread of an origin that does not answer soon counts as living. */
+    private boolean hasEnded(ThreadParts here, Joins.Query join) throws InterruptedException, ExecutionException {
+        Joins.Query probe;
+        try (var _ = loop.lock()) {
+            probe = here.joins().ask(join.thread(), true);
+        }
+        try {
+            CompletableFuture.anyOf(join.reply(), probe.reply()).get(PROBE_NANOS, TimeUnit.NANOSECONDS);
+            return join.reply().isDone() || !probe.reply().get().yes();
+        } catch (TimeoutException e) {
+            return false;
+        } finally {
+            try (var _ = loop.lock()) {
+                here.joins().cancel(probe);
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.weft.timers;
 
 import dev.weft.model.Ref;
 import dev.weft.spi.TimerOwner.Fired;
+import dev.weft.spi.TimerTable.WakeUp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,12 +21,14 @@ final class Firing {
 
     private final Ref object;
     private final List<WakeUpKey> keys;
+    private final List<WakeUp> wakeUps;
     private final boolean failedBefore;
     private volatile Outcome outcome = Outcome.UNDONE;
     private volatile boolean hasFiredATimer;
     private volatile boolean hasFailed;
 
-    Firing(Ref object, List<WakeUpKey> keys, boolean failedBefore) {
+    Firing(Ref object, List<WakeUpKey> keys, List<WakeUp> wakeUps, boolean failedBefore) {
+        this.wakeUps = wakeUps;
         this.object = object;
         this.keys = keys;
         this.failedBefore = failedBefore;
@@ -41,7 +44,7 @@ final class Firing {
     }
 
     private void fire(TimerHost.Visit visit) {
-        Fired fired = visit.fire(object, keys.stream().map(WakeUpKey::wakeUp).toList(), failedBefore);
+        Fired fired = visit.fire(object, wakeUps, failedBefore);
         if (fired.failures() > 0) {
             report(fired);
         } else {

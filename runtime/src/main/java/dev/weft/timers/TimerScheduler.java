@@ -4,18 +4,19 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backoff;
+import dev.weft.spi.TimerTable.WakeUp;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * the shards, so the next primary starts again from their keys. Everything runs under the loop lock.
  *
  * <pre>
- * watching -> queued   its thread has ended
+ * watching -> queued   its thread has ended, or it has lapsed: its time has come first
  * queued   -> firing   it is due, and a {@link Firing} runs on a thread of its own
  * queued   -> behind   it is due, and its object is firing
  * behind   -> firing   the firing ahead of it has ended
@@ -50,8 +51,13 @@ public final class TimerScheduler {
 
     private static final long ROUND_MILLIS = 10;
 
-    /** Firings mostly wait for monitors and saves, so many may run at once. */
-    private static final int MOST_FIRING = 4_096;
+    /**
+     * Past this many firings, an overloaded node starts one in a round. There is no limit, since all that have begun may
+     * be waiting for a timer that has not.
+     */
+    private static final int MANY_FIRINGS = 4_096;
+
+    private static final int LAPSES_PER_ROUND = 1_024;
 
     private static final int MOST_IN_A_FIRING = 1_024;
 
@@ -73,19 +79,29 @@ public final class TimerScheduler {
     private static final class Pending {
         final Service service;
         final Ref key;
+        final long number;
         long dueMillis;
 
         /** How many firings in a row have come to nothing. */
         int failures;
 
+        boolean lapsed;
+
         /** While it is watching: what ends that. */
         @Nullable
         Runnable unwatch;
 
-        Pending(Service service, Ref key, long dueMillis) {
+        Pending(Service service, Ref key, long number, long dueMillis) {
+            this.number = number;
             this.service = service;
             this.key = key;
             this.dueMillis = dueMillis;
+        }
+
+        /** As its object is told of it. */
+        WakeUp wakeUp() {
+            WakeUp stored = WakeUpKey.of(key).wakeUp();
+            return lapsed ? stored.lapsed() : stored;
         }
     }
 
@@ -93,7 +109,8 @@ public final class TimerScheduler {
     private final LongSupplier clockMillis;
     private final TimerHost host;
     private final Map<Integer, Service> services = new HashMap<>();
-    private final Set<Pending> watching = new LinkedHashSet<>();
+    private final NavigableSet<Pending> watching =
+            new TreeSet<>(Comparator.<Pending>comparingLong(it -> it.dueMillis).thenComparingLong(it -> it.number));
     private final Queue<Pending> queued = new PriorityQueue<>(Comparator.comparingLong(it -> it.dueMillis));
 
     /** The objects that are firing, each with the wake-ups that are behind. */
@@ -102,6 +119,7 @@ public final class TimerScheduler {
     private Loop.@Nullable Timer nextRound;
     private long nextRoundNanos;
     private int startsLeft = STARTS_PER_ROUND;
+    private long added;
     private long fired;
     private long failed;
 
@@ -144,7 +162,7 @@ public final class TimerScheduler {
     public void add(int shard, Ref key) {
         WakeUpKey parsed = WakeUpKey.of(key);
         Service service = services.computeIfAbsent(shard, Service::new);
-        Pending pending = new Pending(service, key, parsed.wakeUp().dueMillis());
+        Pending pending = new Pending(service, key, ++added, parsed.wakeUp().dueMillis());
         ThreadId thread = parsed.thread();
         if (thread == null) {
             queue(pending);
@@ -183,18 +201,32 @@ public final class TimerScheduler {
 
     private void round() {
         nextRound = null;
-        startsLeft = host.isRestoring() ? 0 : STARTS_PER_ROUND;
+        boolean isBehind = firing.size() >= MANY_FIRINGS && loop.isOverloaded();
+        startsLeft = host.isRestoring() ? 0 : isBehind ? 1 : STARTS_PER_ROUND;
         if (services.values().removeIf(service -> !host.serves(service.shard))) {
             forgetUnserved();
         }
         long now = clockMillis.getAsLong();
-        while (startsLeft > 0 && firing.size() < MOST_FIRING && nextDueMillis() <= now) {
+        for (int i = 0; i < LAPSES_PER_ROUND && nextLapseMillis() <= now; i++) {
+            lapse(watching.removeFirst());
+        }
+        while (startsLeft > 0 && nextDueMillis() <= now) {
             begin(queued.remove());
         }
         if (!queued.isEmpty() || !watching.isEmpty()) {
-            long least = firing.size() < MOST_FIRING ? 1 : ROUND_MILLIS;
-            roundWithin(Math.clamp(nextDueMillis() - now, least, LONGEST_SLEEP_MILLIS));
+            roundWithin(Math.clamp(Math.min(nextDueMillis(), nextLapseMillis()) - now, 1, LONGEST_SLEEP_MILLIS));
         }
+    }
+
+    /** Its object keeps another if it still awaits the thread. */
+    private void lapse(Pending pending) {
+        Objects.requireNonNull(pending.unwatch).run();
+        pending.lapsed = true;
+        queued.add(pending);
+    }
+
+    private long nextLapseMillis() {
+        return watching.isEmpty() ? Long.MAX_VALUE : watching.first().dueMillis;
     }
 
     private boolean isServed(Pending pending) {
@@ -229,7 +261,11 @@ public final class TimerScheduler {
 
     private void fire(Ref object, List<Pending> batch) {
         List<WakeUpKey> keys = batch.stream().map(it -> WakeUpKey.of(it.key)).toList();
-        Firing run = new Firing(object, keys, batch.stream().anyMatch(it -> it.failures > 0));
+        Firing run = new Firing(
+                object,
+                keys,
+                batch.stream().map(Pending::wakeUp).toList(),
+                batch.stream().anyMatch(it -> it.failures > 0));
         var _ = host.onEnd(host.start("timers of " + object, run::run), () -> finish(object, batch, run));
     }
 

@@ -242,6 +242,31 @@ class CarrierLoopTest {
         assertThat(overloaded.get()).isFalse();
     }
 
+    /** stress/05 */
+    @Test
+    void aBacklogOfInterruptedThreadsIsOverload() throws Exception {
+        int count = 3_000;
+        CountDownLatch ended = new CountDownLatch(count);
+        AtomicInteger sawOverload = new AtomicInteger();
+        loop.execute(() -> {
+            for (int i = 0; i < count; i++) {
+                Thread thread = loop.newThread(
+                        () -> {
+                            for (long start = System.nanoTime(); System.nanoTime() - start < 200_000; ) {
+                                Thread.onSpinWait();
+                            }
+                            sawOverload.addAndGet(loop.isOverloaded() ? 1 : 0);
+                            ended.countDown();
+                        },
+                        OPEN);
+                thread.interrupt();
+                thread.start();
+            }
+        });
+        ended.await();
+        assertThat(sawOverload.get()).isGreaterThan(count / 4);
+    }
+
     @Test
     void interruptedThreadsThatComputeOnDoNotKeepTheLoopFromItsWork() throws Exception {
         int count = 60;

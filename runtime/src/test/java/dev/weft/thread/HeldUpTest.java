@@ -125,6 +125,16 @@ class HeldUpTest {
     }
 
     @Test
+    void oneMembersLoadDoesNotExcuseAnothersSilence() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            beat(node, 5, new Heartbeat(true, new long[] {call.thread().number(), 99, 0}));
+            assertThat(call.thrown()).hasMessageContaining("has not answered");
+        }
+    }
+
+    @Test
     void loadGainsACallNoTime() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();

@@ -98,6 +98,7 @@ public final class HeadMoves {
                 segment.clearInterrupt(),
                 Permits.take(),
                 segment.isInsideLoad(),
+                segment.isNamed(),
                 progressMillis,
                 segment.monitors.contended(),
                 segment.interrupts().raised(),

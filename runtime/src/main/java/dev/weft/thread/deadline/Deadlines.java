@@ -231,7 +231,7 @@ public final class Deadlines {
         int silentBefore = silent.size();
         long now = clock();
         peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
-        if (!loadExcuses && (excusedBefore || silent.size() > silentBefore)) {
+        if ((excusedBefore && !loadExcuses) || silent.size() > silentBefore) {
             segments.scan(this::examine, () -> {});
         }
         near.removeIf(segment -> !mayFallDue(segment));
@@ -266,21 +266,20 @@ public final class Deadlines {
         if (watch == null) {
             return false;
         }
-        if (loadExcuses && watch.outage == OutageLength.NONE) {
-            return false;
-        }
+        boolean excused = loadExcuses && watch.outage == OutageLength.NONE;
         long used = watch.outage == OutageLength.LONG ? age(watch.call) : clock() - watch.progressAt;
-        String reason = used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch);
+        String reason = !excused && used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch, excused);
         if (reason != null) {
             segment.kill(reason);
         }
-        return reason == null && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS;
+        return reason == null && !excused && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS;
     }
 
-    private @Nullable String silence(Watch watch) {
+    /** Others' load does not excuse a member's silence. But a slow thread may have left an evicted one unreported. */
+    private @Nullable String silence(Watch watch, boolean excused) {
         for (int i = 0; i < watch.chain.length && !silent.isEmpty(); i++) {
             long member = watch.chain[i];
-            if (silent.contains(member)) {
+            if (silent.contains(member) && !(excused && local.isGone(member))) {
                 return local.isGone(member)
                         ? local.view().describeGone(member)
                         : local.nameOf(member) + " has not answered " + local.nameOf(local.self) + " for 4 s";

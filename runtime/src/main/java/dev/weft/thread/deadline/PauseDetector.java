@@ -30,7 +30,8 @@ public final class PauseDetector {
     public long tick(long now, boolean threadsQueue) {
         long elapsed = now - tickNanos;
         thawedNanos = thawedNanos(now);
-        boolean slow = threadsQueue || (elapsed > LATE_NANOS && thawedNanos != now);
+        // After a pause, threads have queued for long however little there is to do.
+        boolean slow = thawedNanos != now && (threadsQueue || elapsed > LATE_NANOS);
         slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & 0x3ff;
         tickNanos = now;
         return elapsed;

@@ -102,6 +102,7 @@ public final class Origin {
         caller.checkAlive();
         Lifetime lifetime =
                 start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, joinedNanos);
+        lifetime.markAuxiliary();
         Objects.requireNonNull(caller.lifetime()).setStandIn(segments.get(lifetime.thread()));
         return lifetime;
     }
@@ -116,7 +117,7 @@ public final class Origin {
     }
 
     public ThreadSegment startInternal(String name, Consumer<ThreadSegment> work) {
-        return spawn(name, segment -> () -> {
+        ThreadSegment started = spawn(name, segment -> () -> {
             try {
                 work.accept(segment);
             } catch (OutOfMemoryError e) {
@@ -125,6 +126,8 @@ public final class Origin {
             }
             return null;
         });
+        Objects.requireNonNull(started.lifetime()).markAuxiliary();
+        return started;
     }
 
     private ThreadSegment spawn(@Nullable String name, Function<ThreadSegment, Callable<?>> task) {
@@ -237,7 +240,8 @@ public final class Origin {
     }
 
     static String forgotten(ThreadId thread) {
-        return "thread " + thread + " is unknown: it never ran, or its origin has since seen over 100,000 threads end";
+        return "thread " + thread + " is unknown: it never ran, its origin has since seen over 100,000 threads end,"
+                + " or no code asked for its ID";
     }
 
     public void unjoin(long from, Unjoin unjoin) {

@@ -10,6 +10,7 @@ import dev.weft.wire.Writable;
  * @param interrupted the interrupt status
  * @param permit whether the application has unparked the thread; see {@code JavaThreads}
  * @param loading whether the call was made to load an object's state
+ * @param named see {@code Lifetime.markNamed}
  * @param progressMillis see {@code Progress}
  * @param contended see {@code MonitorUse.contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
@@ -22,6 +23,7 @@ public record Baggage(
         boolean interrupted,
         boolean permit,
         boolean loading,
+        boolean named,
         int progressMillis,
         int contended,
         long[] raised,
@@ -38,8 +40,9 @@ public record Baggage(
                 (flags & 1) != 0,
                 (flags & 4) != 0,
                 (flags & 2) != 0,
+                (flags & 16) != 0,
                 in.count(),
-                flags >>> 4,
+                flags >>> 5,
                 readNumbers(in),
                 in.count(),
                 Deps.read(in),
@@ -53,7 +56,8 @@ public record Baggage(
                 | (loading ? 2 : 0)
                 | (permit ? 4 : 0)
                 | (context.length > 0 ? 8 : 0)
-                | (contended << 4));
+                | (named ? 16 : 0)
+                | (contended << 5));
         out.varint(progressMillis);
         writeNumbers(out, raised);
         deps.write(out.varint(reports));

@@ -7,6 +7,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.History;
+import dev.weft.thread.jvm.HeapUse;
 import dev.weft.thread.state.IdleObjects;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -27,7 +28,9 @@ public final class ResidentObjects {
     /** What an idle object is taken to cost besides its state. */
     private static final int OVERHEAD_BYTES = 512;
 
-    /** Counted in saved bytes; a body takes several times that. */
+    private static final int REUSES_PER_LOOK = 64;
+
+    /** Counted in saved bytes. A body may take any multiple of those, so the heap is watched too. */
     private final long idleLimitBytes = Runtime.getRuntime().maxMemory() / 16;
 
     private final LocalMember local;
@@ -51,6 +54,7 @@ public final class ResidentObjects {
     private int[] counts = {};
 
     private final IdleObjects idle = new IdleObjects();
+    private int reuses;
 
     /** @param giveBack returns a borrowed object that has fallen idle to its primary */
     public ResidentObjects(
@@ -154,8 +158,12 @@ public final class ResidentObjects {
             drop(resident);
             return;
         }
-        idle.add(resident, bytes + OVERHEAD_BYTES);
-        while (idle.bytes() > idleLimitBytes && idle.oldest() != resident) {
+        boolean isNew = idle.add(resident, bytes + OVERHEAD_BYTES);
+        // Objects that are only used again seldom take more room, and dropping them would have them loaded all the
+        // time.
+        boolean mustShrink = (isNew || ++reuses % REUSES_PER_LOOK == 0) && HeapUse.isTight();
+        long limit = Math.min(idleLimitBytes, mustShrink ? idle.bytes() / 8 * 7 : Long.MAX_VALUE);
+        while (idle.bytes() > limit && idle.oldest() != resident) {
             drop(idle.oldest());
         }
     }

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
  * links.
  */
 public final class IdleObjects {
+    /** The weight of an object that has left the list. One that has never been in it has 0. */
+    private static final int LEFT = -1;
+
     private @Nullable ResidentObject oldest;
     private @Nullable ResidentObject newest;
     private long bytes;
 
-    /** The weight is what the object is taken to cost, and is above 0. */
-    public void add(ResidentObject resident, int weight) {
+    /** The weight is what the object is taken to cost, and is above 0. Returns whether it is new to the list. */
+    public boolean add(ResidentObject resident, int weight) {
+        boolean isNew = resident.idleBytes != LEFT;
         resident.idleBytes = weight;
         bytes += weight;
         resident.idleBefore = newest;
@@ -23,15 +27,16 @@ public final class IdleObjects {
             newest.idleAfter = resident;
         }
         newest = resident;
+        return isNew;
     }
 
     /** Does nothing if the object is not in the list. */
     public void remove(ResidentObject resident) {
-        if (resident.idleBytes == 0) {
+        if (resident.idleBytes <= 0) {
             return;
         }
         bytes -= resident.idleBytes;
-        resident.idleBytes = 0;
+        resident.idleBytes = LEFT;
         if (resident.idleBefore == null) {
             oldest = resident.idleAfter;
         } else {

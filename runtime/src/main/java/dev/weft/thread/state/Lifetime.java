@@ -3,6 +3,7 @@ package dev.weft.thread.state;
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
 import dev.weft.model.ThreadId;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,20 @@ import org.jspecify.annotations.Nullable;
 public final class Lifetime implements Outcome {
     /** A join from another process, or from this one by ID. */
     public record Joiner(long member, long query, boolean wantsResult) {}
+
+    /** Refers to an ended thread softly, until that is named. */
+    public static final class Remains extends SoftReference<Lifetime> {
+        private volatile @Nullable Lifetime pinned;
+
+        private Remains(Lifetime lifetime) {
+            super(lifetime);
+        }
+
+        /** Null once the collector has taken it. */
+        public @Nullable Lifetime lifetime() {
+            return pinned != null ? pinned : get();
+        }
+    }
 
     private final ThreadId thread;
     private final CountDownLatch done = new CountDownLatch(1);
@@ -43,6 +58,9 @@ public final class Lifetime implements Outcome {
     private @Nullable CompletableFuture<Void> passedOn;
 
     private volatile boolean ended;
+    private volatile boolean named;
+    private volatile @Nullable Remains remains;
+    private boolean auxiliary;
 
     /** A thread that the loop does not schedule has waited for the end. It only steers. */
     private volatile boolean joinedFromOutside;
@@ -74,6 +92,40 @@ public final class Lifetime implements Outcome {
     /** A started thread's task has come to its end. The thread may have been reported as failed before. */
     public void exit() {
         exited = true;
+    }
+
+    /** The application has the thread's ID, or a handle that goes by it, and so may ask for the result. Needs no lock. */
+    @Override
+    public void markNamed() {
+        named = true;
+        pinIfNamed();
+    }
+
+    public boolean isNamed() {
+        return named;
+    }
+
+    public Remains leaveRemains() {
+        Remains left = new Remains(this);
+        remains = left;
+        pinIfNamed();
+        return left;
+    }
+
+    private void pinIfNamed() {
+        Remains left = remains;
+        if (named && left != null) {
+            left.pinned = this;
+        }
+    }
+
+    /** The runtime has started the thread for its own ends, and gives the application no handle of it. */
+    public void markAuxiliary() {
+        auxiliary = true;
+    }
+
+    public boolean isAuxiliary() {
+        return auxiliary;
     }
 
     public void addJoiner(Joiner joiner) {

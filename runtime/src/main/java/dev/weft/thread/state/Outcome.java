@@ -10,6 +10,9 @@ public interface Outcome {
 
     boolean isDone();
 
+    /** The application has learnt the thread's ID, so its origin must keep the result for joins by that. */
+    void markNamed();
+
     /** Waits until it is done. Unlike {@code Threads.join}, works however long ago the thread ended. */
     void await(long nanos) throws InterruptedException, TimeoutException;
 

@@ -156,7 +156,7 @@ public final class ResidentObject extends Monitor {
     @Nullable
     TaskGroup tasks;
 
-    /** What it counts for among the idle objects, or 0 if it is not one of them; see {@code ResidentObjects}. */
+    /** What it counts for among the idle objects, if it is above 0; see {@link IdleObjects}. */
     int idleBytes;
 
     @Nullable

@@ -105,6 +105,9 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     /** Whether the head is inside the loading of some object, on any member. */
     boolean insideLoad;
 
+    /** Whether the thread has asked for its own handle, on any member. It travels with the head. */
+    private boolean named;
+
     public final Progress progress;
 
     /** Its thread runs an observer's code, which must not see it; see {@code Threads.aside}. Own thread only. */
@@ -248,6 +251,9 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         hurried = returning && !Arrays.equals(interrupts.raised(), baggage.raised());
         deps = baggage.deps();
         insideLoad = baggage.loading();
+        if (baggage.named()) {
+            markNamed();
+        }
         monitors.contended = baggage.contended();
         calls.setContext(baggage.context());
         if (baggage.raised().length > 0) {
@@ -262,6 +268,18 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     public void setLoading(@Nullable ResidentObject here, boolean anywhere) {
         loadingHere = here;
         insideLoad = anywhere;
+    }
+
+    /** See {@link Lifetime#markNamed}. For whoever has the head. */
+    public void markNamed() {
+        named = true;
+        if (lifetime != null) {
+            lifetime.markNamed();
+        }
+    }
+
+    public boolean isNamed() {
+        return named;
     }
 
     public void setAside(boolean hidden) {

@@ -17,4 +17,14 @@ class PauseDetectorTest {
         assertThat(paused.isBusy()).isFalse();
         assertThat(loaded.isBusy()).isTrue();
     }
+
+    /** history/11 */
+    @Test
+    void threadsThatQueueThroughPausesShowNoLoad() {
+        PauseDetector stuttering = new PauseDetector(0);
+        for (long tick = 1; tick <= 10; tick++) {
+            stuttering.tick(tick * 700 * Limits.MILLI, true);
+        }
+        assertThat(stuttering.isBusy()).isFalse();
+    }
 }

@@ -1,0 +1,47 @@
+package dev.weft.thread.jvm;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.util.List;
+import java.util.Objects;
+
+/** Tells when the heap has no room for what could be loaded again. */
+public final class HeapUse {
+    private static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** Loaded only once the heap is half full. */
+    private static final class Pools {
+        static final List<MemoryPoolMXBean> HEAP = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                .toList();
+    }
+
+    private static volatile boolean watched;
+
+    private HeapUse() {}
+
+    /** For a member that has its process to itself. In a simulation the real heap must have no say. */
+    public static void watch() {
+        watched = true;
+    }
+
+    /** Whether the last collection left over half of the heap in use, or it may fill before the next one tells. */
+    public static boolean isTight() {
+        if (!watched) {
+            return false;
+        }
+        Runtime jvm = Runtime.getRuntime();
+        long used = jvm.totalMemory() - jvm.freeMemory();
+        return used > LIMIT_BYTES / 2 && (used > LIMIT_BYTES / 4 * 3 || leftByCollection() > LIMIT_BYTES / 2);
+    }
+
+    private static long leftByCollection() {
+        return Pools.HEAP.stream()
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
+    }
+}

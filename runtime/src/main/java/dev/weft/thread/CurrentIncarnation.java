@@ -3,11 +3,14 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * threads wait.
  */
 final class CurrentIncarnation {
+    private static final String LEFT = "this process has left the cluster";
+
     private final Loop loop;
     private final List<Thread> awaitingJoin = new ArrayList<>();
     private @Nullable Wiring wiring;
     private boolean closed;
+
+    /** The threads of earlier incarnations that may still run. */
+    private final List<ThreadSegment> leftOver = new ArrayList<>();
+
     private String lastExpulsion = "this process has not joined the cluster";
 
     CurrentIncarnation(Loop loop) {
@@ -32,14 +41,32 @@ final class CurrentIncarnation {
 
     void end(String reason) {
         lastExpulsion = reason;
-        ifPresent(ended -> ended.expel(reason));
+        ifPresent(ended -> {
+            leftOver.addAll(ended.segments());
+            ended.expel(reason);
+        });
+        leftOver.removeIf(segment -> !ThreadSegments.runs(segment));
         wiring = null;
+    }
+
+    /** Fails every thread, and lets no other begin. The member goes on answering for them. */
+    void failThreads() {
+        closed = true;
+        lastExpulsion = LEFT;
+        ifPresent(present -> present.segments().forEach(segment -> segment.kill(LEFT)));
+        awaitingJoin.forEach(LockSupport::unpark);
+    }
+
+    /** Of this incarnation or an earlier one. */
+    boolean anyThread(Predicate<ThreadSegment> test) {
+        return leftOver.stream().anyMatch(test)
+                || (wiring != null && wiring.segments().stream().anyMatch(test));
     }
 
     /** There will be no next incarnation, and no timer to end a wait for one. */
     void close() {
         closed = true;
-        end("this process has left the cluster");
+        end(LEFT);
         awaitingJoin.forEach(LockSupport::unpark);
     }
 
@@ -66,7 +93,7 @@ final class CurrentIncarnation {
 
     private <P, T> T await(Function<Wiring, P> parts, Function<P, T> action) {
         try (var _ = loop.lock()) {
-            if (wiring != null) {
+            if (wiring != null && !closed) {
                 return action.apply(parts.apply(wiring));
             }
         }
@@ -80,7 +107,7 @@ final class CurrentIncarnation {
         try {
             while (true) {
                 try (var _ = loop.lock()) {
-                    if (wiring != null) {
+                    if (wiring != null && !closed) {
                         return action.apply(parts.apply(wiring));
                     }
                     if (closed || loop.nanoTime() - deadline >= 0) {

@@ -131,6 +131,11 @@ public final class ThreadRuntime implements Threads {
         }
     }
 
+    /** What lets this process's threads come to their end. */
+    public Closing closing() {
+        return new Closing(loop, current);
+    }
+
     /** Fails every thread, because the member is leaving. Under the lock. */
     public void close() {
         current.close();
@@ -141,12 +146,13 @@ public final class ThreadRuntime implements Threads {
         return current.get();
     }
 
-    /** Whether no thread is inside a shared call or monitor here, so that leaving needs no barrier. Under the lock. */
+    /** Whether no thread is inside a shared call or monitor here, or awaits its fence, so that leaving needs no barrier. Under the lock. */
     public boolean isIdle() {
         Wiring wiring = current.get();
         return wiring == null
                 || wiring.segments().stream()
-                        .noneMatch(segment -> segment.isInside() || segment.monitors.held() != null);
+                        .noneMatch(segment ->
+                                segment.isInside() || segment.monitors.held() != null || segment.death() != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */

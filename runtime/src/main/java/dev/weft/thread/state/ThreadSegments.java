@@ -52,6 +52,11 @@ public final class ThreadSegments {
         return VirtualThreads.gateOf(thread) instanceof ThreadSegment segment ? segment : ORDINARY.get(thread);
     }
 
+    /** Whether it is inside, or is a started thread whose task has not come to its end. */
+    public static boolean runs(ThreadSegment segment) {
+        return segment.isInside() || (segment.lifetime != null && segment.lifetime.runsOn());
+    }
+
     /** The calling thread begins to wait for that one's end, with no limit; or with null, has done so. Takes the lock. */
     public static void joining(@Nullable ThreadId thread) {
         ThreadSegment joiner = of(Thread.currentThread());

@@ -1,0 +1,79 @@
+package dev.weft.thread;
+
+import dev.weft.loop.Loop;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/**
+ * The end of a process's threads, when its session closes or it exits. Their locks may pass on only once they are out of
+ * them, and the loop may stop only once they have ended. Call without the lock.
+ */
+public final class Closing {
+    /** How long the closer itself waits for each of those. */
+    private static final long LIMIT_NANOS = 500 * Limits.MILLI;
+
+    private final Loop loop;
+    private final CurrentIncarnation current;
+
+    Closing(Loop loop, CurrentIncarnation current) {
+        this.loop = loop;
+        this.current = current;
+    }
+
+    /** Fails every thread, and lets no other begin. They keep their locks, and have their grace. */
+    public void failThreads() {
+        try (var _ = loop.lock()) {
+            current.failThreads();
+        }
+    }
+
+    /** Waits briefly, and returns whether every thread is out of all shared calls and monitors. */
+    public boolean awaitOut() {
+        return awaitNone(ThreadSegment::isInside);
+    }
+
+    /** Runs the action once every thread is out. If that takes long, this returns first. */
+    public void whenOut(Runnable action) {
+        whenNone(ThreadSegment::isInside, action);
+    }
+
+    /** As {@link #whenOut}, once the started threads have ended too. */
+    public void whenEnded(Runnable action) {
+        whenNone(ThreadSegments::runs, action);
+    }
+
+    private void whenNone(Predicate<ThreadSegment> awaited, Runnable action) {
+        if (awaitNone(awaited)) {
+            action.run();
+            return;
+        }
+        Thread.ofPlatform().daemon().name("weft-closing").start(() -> {
+            while (any(awaited)) {
+                LockSupport.parkNanos(Limits.TICK_NANOS);
+            }
+            action.run();
+        });
+    }
+
+    private boolean awaitNone(Predicate<ThreadSegment> awaited) {
+        long deadline = loop.nanoTime() + LIMIT_NANOS;
+        boolean interrupted = false;
+        while (any(awaited) && loop.nanoTime() - deadline < 0) {
+            interrupted |= Thread.interrupted();
+            LockSupport.parkNanos(5 * Limits.MILLI);
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+        return !any(awaited);
+    }
+
+    private boolean any(Predicate<ThreadSegment> test) {
+        try (var _ = loop.lock()) {
+            return current.anyThread(test);
+        }
+    }
+}

@@ -101,6 +101,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
+        return new Peeks(catalog, values, messages).peek(ref, state, request, rather);
+    }
+
+    @Override
     public boolean hasComputedFields(Object body) {
         return Identity.require(body).hasAddedFields();
     }

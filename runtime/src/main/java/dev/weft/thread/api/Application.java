@@ -33,6 +33,14 @@ public interface Application {
         return true;
     }
 
+    /**
+     * The reply to a request that only reads, from a scratch copy of that state; null if it needs the real body. With {@code
+     * rather}, also where that would be cheaper.
+     */
+    default byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
+        return null;
+    }
+
     default ThreadContext context() {
         return ThreadContext.NONE;
     }

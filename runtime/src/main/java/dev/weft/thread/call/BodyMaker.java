@@ -9,6 +9,7 @@ import dev.weft.thread.state.ResidentObject.Making;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an object its body, loaded or constructed, on the thread that has become its maker. */
 public final class BodyMaker {
@@ -20,6 +21,9 @@ public final class BodyMaker {
             super("the constructor threw " + cause, cause);
         }
     }
+
+    /** Loads that are nested this deep go no further, whatever that costs. */
+    private static final int DEEP_CALLS = 100;
 
     private final LocalMember local;
     private final Application app;
@@ -100,6 +104,22 @@ public final class BodyMaker {
         if (savesNow) {
             saves.saveMade(segment, resident);
         }
+    }
+
+    /**
+     * For a call that a load makes to one of its keys. Null unless it can be answered without making the body, which would
+     * call that object's keys in turn.
+     */
+    byte @Nullable [] peek(ThreadSegment segment, ResidentObject resident, byte[] request) {
+        boolean isBeingRead;
+        byte[] state;
+        try (var _ = local.loop.lock()) {
+            isBeingRead = resident.making() == Making.LOADING;
+            state = (resident.body() == null || isBeingRead) && resident.exists() ? resident.state() : null;
+        }
+        return state == null
+                ? null
+                : app.peek(resident.ref, state, request, isBeingRead || segment.stack.depth() > DEEP_CALLS);
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {

@@ -49,6 +49,12 @@ public final class Invocations {
 
     byte[] invoke(ThreadSegment segment, ResidentObject resident, Route route, byte[] request) {
         try {
+            if (segment.isInsideLoad() && entries.exists(segment, resident)) {
+                byte[] reply = bodies.peek(segment, resident, request);
+                if (reply != null) {
+                    return reply;
+                }
+            }
             Entries.Entry entry = entries.ofCall(
                     segment, resident, app.isSynchronized(resident.ref, request), route.op == Op.INVOKE_EXISTING);
             try {

@@ -14,10 +14,16 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Promises;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -315,6 +321,155 @@ class MakingTest {
         assertThat(Weft.exists(Van.class, "faulty")).isFalse();
     }
 
+    @Shared
+    static class Network {
+        Network() {
+            Box stop = Weft.get(Box.class, Weft.keyOf(this));
+            long start = System.nanoTime();
+            while (Promises.since(start).compareTo(Promises.FAILURE_LIMIT.plusSeconds(1)) < 0) {
+                stop.add(1);
+            }
+        }
+
+        boolean isReady() {
+            return true;
+        }
+    }
+
+    /** core/02 */
+    @Test
+    void aCallerWaitsForAConstructorThatMakesManySaves() throws Exception {
+        Network network = Weft.get(Network.class, "{network}");
+        assertThat(Promises.joinAll(Promises.startMany(3, network::isReady))).containsOnly(true);
+    }
+
+    // Shared keys
+
+    /** Its name is in a field that is read after its neighbours. */
+    @Shared
+    static class Town {
+        final Set<Town> near = new HashSet<>();
+        final Set<Road> roads = new HashSet<>();
+        final Map<String, String> tags = new HashMap<>();
+
+        record Road(Town to) {
+            @Override
+            public int hashCode() {
+                return to.name().hashCode();
+            }
+
+            @Override
+            public boolean equals(Object other) {
+                return other instanceof Road road && road.to.equals(to);
+            }
+        }
+
+        String name() {
+            return Objects.requireNonNull(tags.get("name"));
+        }
+
+        synchronized void setName(String name) {
+            tags.put("name", name);
+        }
+
+        synchronized void connect(Town other) {
+            near.add(other);
+            roads.add(new Road(other));
+        }
+
+        synchronized boolean isNear(Town other) {
+            return near.contains(other) && roads.contains(new Road(other));
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hashCode(tags.get("name"));
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Town town && town.name().equals(name());
+        }
+    }
+
+    @Shared
+    static class Shipment {
+        final Timers timers = new Timers();
+        boolean open;
+        int begun;
+
+        synchronized void place() {
+            timers.set("ship", Duration.ZERO);
+        }
+
+        @OnTimer
+        void ship(String name) throws InterruptedException {
+            begun++;
+            notifyAll();
+            while (!open) {
+                wait();
+            }
+        }
+
+        synchronized void awaitBegun() throws InterruptedException {
+            while (begun == 0) {
+                wait();
+            }
+        }
+
+        synchronized int open() {
+            open = true;
+            notifyAll();
+            return begun;
+        }
+    }
+
+    /** field/15, field/16 */
+    @Test
+    void aLongRingOfKeysLoadsAndEachIsFound() throws Exception {
+        List<Town> ring = IntStream.range(0, 2100)
+                .mapToObj(i -> Weft.get(Town.class, "{ring}" + i))
+                .toList();
+        Promises.joinAll(ring.stream()
+                .map(town -> Weft.start(() -> {
+                    town.setName(Weft.keyOf(town));
+                    return null;
+                }))
+                .toList());
+        for (int i = ring.size() - 1; i >= 0; i--) {
+            ring.get(i).connect(ring.get((i + 1) % ring.size()));
+        }
+        ring.get(1).connect(ring.get(0));
+        Faults.kill(ring.get(0).node());
+        boolean found = retrying(() -> ring.get(0).isNear(ring.get(1)));
+        assertThat(found).isTrue();
+        assertThat(ring.get(1).isNear(ring.get(0))).isTrue();
+        assertThat(ring.get(1000).isNear(ring.get(1001))).isTrue();
+    }
+
+    /** core/04 */
+    @Test
+    void aTimerThatWaitsIsNotFiredAgainWhenItsShardMoves() throws Exception {
+        Faults.kill("node-1");
+        List<Shipment> shipments = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            shipments.add(retrying(() -> {
+                Shipment shipment = fresh(Shipment.class);
+                shipment.place();
+                shipment.awaitBegun();
+                return shipment;
+            }));
+        }
+        Faults.start("node-1");
+        Faults.awaitBalance();
+        Thread.sleep(2_000); // for the new primary to find the wake-ups, and do wrong
+        assertThat(shipments).allMatch(shipment -> shipment.open() == 1);
+    }
+
     // Deleters
 
     @Shared
@@ -348,6 +503,11 @@ class MakingTest {
             Cart next = Weft.get(getClass(), Weft.keyOf(this));
             next.note = "!";
             return next.add(line) + next.note;
+        }
+
+        synchronized void refill(String line) {
+            delete(this);
+            add(line);
         }
 
         synchronized void expire() {
@@ -392,6 +552,10 @@ class MakingTest {
     void aMethodThatHasDeletedItsObjectReachesTheNewOne() throws Exception {
         Cart cart = filled(Cart.class);
         assertThat(cart.renew("new")).isEqualTo("[new]!!");
+        assertThat(cart.show()).isEqualTo("[new]!");
+        assertThatThrownBy(() -> cart.refill("lost"))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("lines");
         assertThat(cart.show()).isEqualTo("[new]!");
         cart.expire();
         gate(cart).awaitCount(1);

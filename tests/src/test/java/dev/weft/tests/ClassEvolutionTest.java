@@ -23,7 +23,7 @@ class ClassEvolutionTest {
                 CLASSES
 
                 public static void main(String[] args) {
-                    for (Class<?> type : List.of(Grown.class, Narrowed.class, Renamed.class, Built.class, MOVED.class)) {
+                    for (Class<?> type : List.of(Grown.class, Narrowed.class, Renamed.class, Built.class, Coded.class, MOVED.class)) {
                         try {
                             Runnable object = (Runnable) Weft.get(type, "k");
                             object.run();
@@ -56,6 +56,9 @@ class ClassEvolutionTest {
                 public void run() {}
                 public String toString() { return order.toString(); }
             }
+            @Shared static class Coded implements Runnable {
+                public void run() {}
+            }
             @Shared static class Narrowed implements Runnable {
                 long total;
                 public void run() { total += 1L << 40; }
@@ -83,9 +86,13 @@ class ClassEvolutionTest {
             @lombok.Builder @lombok.ToString static class Order { String id; @lombok.Builder.Default int priority = 5; }
             @Shared static class Built implements Runnable {
                 Order order;
+                public void run() {}
+                public String toString() { return order.toString(); }
+            }
+            @Shared static class Coded implements Runnable {
                 final String code = UUID.randomUUID().toString(); // state/13
                 public void run() {}
-                public String toString() { return order + code; }
+                public String toString() { return code; }
             }
             @Shared static class Narrowed implements Runnable {
                 int total;

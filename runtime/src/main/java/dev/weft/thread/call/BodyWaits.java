@@ -11,14 +11,18 @@ import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that wait for another to make a body. The application has not asked for such a wait, so it must not become a
- * deadlock. Each waiter sends probes, which go from a thread to the one that it waits for: a maker, a holder, or a thread
+ * deadlock. Each waiter sends probes, which go from a thread to the one that it waits for: a maker, a holder of a monitor or a lock, or a thread
  * that it joins.
  *
  * <p>A probe sees each wait at another time, so its return proves nothing. It sends a second. If that passes the very same
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class BodyWaits {
     /** A probe that has run into a cycle of other threads ends here. */
     private static final int MOST_STEPS = 256;
+
+    private static final Set<Class<?>> LOCKS = Set.of(ReentrantLock.class, ReentrantReadWriteLock.class);
 
     private static final long FIRST_PAUSE_NANOS = 2 * Limits.MILLI;
     private static final long LONGEST_PAUSE_NANOS = 500 * Limits.MILLI;
@@ -133,8 +139,28 @@ public final class BodyWaits {
                 }
                 return;
             }
-            thread = segment.monitors.blocker();
+            thread = segment.monitors.blocker() != null ? segment.monitors.blocker() : lockHolderFor(segment);
         }
+    }
+
+    /** If the segment is parked on a lock such as a {@code ReentrantLock}: the one thread in its object that has taken any. */
+    private static @Nullable ThreadId lockHolderFor(ThreadSegment segment) {
+        Object lock = lockAwaitedBy(segment);
+        if (lock == null || segment.frame() == null) {
+            return null;
+        }
+        List<ThreadId> holders = segment.frame().resident.frames.all().stream()
+                .map(frame -> frame.segment)
+                .filter(other -> other.locks().held() > 0 && lockAwaitedBy(other) != lock)
+                .map(other -> other.id)
+                .distinct()
+                .toList();
+        return holders.size() == 1 ? holders.getFirst() : null;
+    }
+
+    private static @Nullable Object lockAwaitedBy(ThreadSegment segment) {
+        Object blocker = segment.thread() == null ? null : LockSupport.getBlocker(segment.thread());
+        return blocker != null && LOCKS.contains(blocker.getClass().getNestHost()) ? blocker : null;
     }
 
     /** For a future, a latch or a Java thread, which no probe can follow. A sleep has no blocker. */

@@ -29,9 +29,14 @@ public final class SaveTracker {
     /** A segment of this member, or else another member, that waits for a record's fate. */
     private record Watcher(long stamp, @Nullable SaveWait saveWait, long member, boolean asks)
             implements Comparable<Watcher> {
+        /** The first to wake in an exposed object may write, and so have the rest wait again. They take turns by age. */
         @Override
         public int compareTo(Watcher other) {
-            return Long.compare(stamp, other.stamp);
+            return stamp != other.stamp ? Long.compare(stamp, other.stamp) : Long.compare(since(), other.since());
+        }
+
+        private long since() {
+            return saveWait == null ? Long.MIN_VALUE : saveWait.firstSinceNanos;
         }
     }
 

@@ -12,6 +12,7 @@ import dev.weft.thread.message.Message.Unserved;
 import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.SaveWait;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -238,7 +239,12 @@ public final class Heartbeats {
 
     private static boolean waitsForCluster(@Nullable ThreadSegment segment, long now) {
         return segment != null
-                && (segment.saveWait() != null || segment.progress.isStalled(now) || awaitsItsTurn(segment));
+                && (awaitsSave(segment, now) || segment.progress.isStalled(now) || awaitsItsTurn(segment));
+    }
+
+    private static boolean awaitsSave(ThreadSegment segment, long now) {
+        SaveWait wait = segment.saveWait();
+        return wait != null && !segment.progress.queuesForSaves(wait.sinceNanos, now);
     }
 
     /** Its wait in the runtime may be over, but it has not run since. That shows load at most, and no progress. */

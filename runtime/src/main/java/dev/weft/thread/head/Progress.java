@@ -27,6 +27,9 @@ public final class Progress {
     /** A segment that keeps waiting for service says so at each tick. */
     private static final long STALLED_NANOS = 3 * Limits.TICK_NANOS;
 
+    /** More than one thread waits for in a row because of its own writes. */
+    private static final int SAVES_OF_A_QUEUE = 8;
+
     /** What the head does in its present stretch. Any may follow any, but only the first becomes the second. */
     public enum Activity {
         APPLICATION,
@@ -38,6 +41,7 @@ public final class Progress {
     private Activity activity = Activity.APPLICATION;
     private long sinceNanos;
     private long countedNanos;
+    private int savesAwaited;
     private long stalledUntilNanos;
 
     /** The longest outage that the origin has been told of since it was last told of progress. */
@@ -60,6 +64,7 @@ public final class Progress {
         sinceNanos = now;
         toldOfOutage = OutageLength.NONE;
         unservedShard = -1;
+        savesAwaited = 0;
     }
 
     /**
@@ -77,7 +82,22 @@ public final class Progress {
         activity = next;
         sinceNanos = now;
         unservedShard = -1;
+        savesAwaited = 0;
         return countedNanos >= ENOUGH_NANOS;
+    }
+
+    /** The head begins a wait for a save. Returns when the first one of this stretch began. */
+    public long awaitSave(long now) {
+        savesAwaited++;
+        return activity == Activity.RUNTIME ? sinceNanos : now;
+    }
+
+    /**
+     * Whether save after save has come in this stretch, and others have used each to write again, as in an exposed object.
+     * The head then stands in a queue that moves, and no fault holds it up.
+     */
+    public boolean queuesForSaves(long latestSinceNanos, long now) {
+        return savesAwaited >= SAVES_OF_A_QUEUE && now - latestSinceNanos < LONG_WAIT_NANOS;
     }
 
     public int countedMillis() {

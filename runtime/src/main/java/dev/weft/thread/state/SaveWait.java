@@ -7,9 +7,14 @@ package dev.weft.thread.state;
 public final class SaveWait {
     public final ThreadSegment segment;
     public final long sinceNanos;
+
+    /** When the segment began to wait, for these records or for earlier ones that others' writes have followed since. */
+    public final long firstSinceNanos;
+
     private int undecided;
 
     public SaveWait(ThreadSegment segment, long sinceNanos, int records) {
+        this.firstSinceNanos = segment.progress.awaitSave(sinceNanos);
         this.segment = segment;
         this.sinceNanos = sinceNanos;
         this.undecided = records;

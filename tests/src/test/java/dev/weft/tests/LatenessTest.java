@@ -1,0 +1,83 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.INTERRUPT_LIMIT;
+import static dev.weft.tests.harness.Promises.assertFailsInTime;
+import static dev.weft.tests.harness.Promises.since;
+import static dev.weft.tests.harness.Promises.startMany;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.LogicalThread;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Where errors and interrupts can miss their limits. */
+@OnCluster(nodes = 3)
+class LatenessTest {
+    @Test
+    @KnownBug(value = "audit/02", racy = true)
+    void aLongQueueForALockFailsInTimeWhenWhatItsHoldersNeedIsLost() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box gate = boxes.get(0);
+        Box needed = boxes.get(1);
+        List<String> doomed = List.of(needed.node(), boxes.get(2).node());
+        List<LogicalThread<Long>> queue = startMany(
+                300,
+                () -> gate.locked(() -> {
+                    Thread.sleep(100);
+                    return needed.add(1);
+                }));
+        needed.awaitCount(5);
+        doomed.forEach(Faults::kill);
+        long lostAt = System.nanoTime();
+        try {
+            assertFailsInTime(queue.getLast(), lostAt);
+        } finally {
+            doomed.forEach(Faults::start);
+        }
+    }
+
+    @Shared
+    static class Archive {
+        private String[] lines = {};
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized int rewrite() {
+            lines = IntStream.range(0, 1_000_000)
+                    .mapToObj(i -> UUID.randomUUID() + "/" + i)
+                    .toArray(String[]::new);
+            return lines.length;
+        }
+    }
+
+    @Test
+    @KnownBug(value = "late-interrupts", racy = true)
+    void interruptsAreInTimeOnANodeThatSavesALargeState() throws Exception {
+        Archive archive = Weft.get(Archive.class, "all");
+        String node = archive.node();
+        Box box = Stream.generate(Box::fresh)
+                .filter(it -> it.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+        LogicalThread<Integer> saver = Weft.start(archive::rewrite);
+        while (saver.isAlive()) {
+            LogicalThread<Long> waiter = Weft.start(() -> box.awaitCount(1));
+            Thread.sleep(20);
+            long sentAt = System.nanoTime();
+            waiter.interrupt();
+            assertThat(since(sentAt)).isLessThan(INTERRUPT_LIMIT);
+        }
+        saver.join();
+    }
+}

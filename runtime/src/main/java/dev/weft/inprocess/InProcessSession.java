@@ -4,6 +4,7 @@ import dev.weft.TestSession;
 import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.spi.ContextCarrier;
+import dev.weft.thread.Closing;
 import dev.weft.warmup.MemoryCluster;
 import dev.weft.weave.AppCode;
 import java.time.Duration;
@@ -46,9 +47,12 @@ public final class InProcessSession implements TestSession {
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
+            Closing closing = cluster.node().closing();
+            closing.failThreads();
+            closing.awaitOut();
             cluster.close();
             cluster.space().close();
-            loop.close();
+            closing.whenEnded(loop::close);
             failures.requireNoneLeft();
         }
     }

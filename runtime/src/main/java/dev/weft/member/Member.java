@@ -13,6 +13,7 @@ import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.store.log.LogStore;
+import dev.weft.thread.Closing;
 import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.base.MonitorNames;
@@ -50,6 +51,9 @@ public final class Member implements AutoCloseable {
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private @Nullable ObjectSpace space;
     private boolean closed;
+
+    /** Whether a thread that was here as the member began to leave may have a part on another. */
+    private boolean threadsAbroad;
 
     private Member(
             MemberOptions options,
@@ -154,34 +158,48 @@ public final class Member implements AutoCloseable {
         return threads;
     }
 
-    /** Leaves the cluster, and stops the loop. Threads that it runs never run again. */
+    /**
+     * Fails this process's threads, leaves the cluster, and stops the loop. If a thread is slow to stop, this returns first.
+     * The process then stays a member, which keeps that thread's locks for it, until it has.
+     */
     @Override
     public void close() {
+        Closing closing = threads.closing();
         try {
-            leave();
+            try (var _ = loop.lock()) {
+                threadsAbroad |= !threads.isIdle();
+            }
+            closing.failThreads();
+            closing.whenOut(() -> {
+                try {
+                    leave();
+                } finally {
+                    closing.whenEnded(loop::close);
+                }
+            });
         } finally {
             Objects.requireNonNull(space).close();
-            loop.close();
         }
     }
 
     /**
-     * Leaves the cluster. Threads that are still inside shared calls or monitors fail. The loop goes on, since one of its
+     * Leaves the cluster, as the JVM ends. Threads that are still inside shared calls or monitors fail. If one is slow to
+     * stop, the controllers are not told, and wait for the process's end or its lease's. The loop goes on, since one of its
      * threads may be the one that is ending the JVM.
      */
     public void leave() {
-        CountDownLatch left = new CountDownLatch(1);
         try (var _ = loop.lock()) {
             if (closed) {
                 return;
             }
             closed = true;
-            membership.leave(!threads.isIdle(), left::countDown);
+            threadsAbroad |= !threads.isIdle();
+            membership.fallSilent();
             threads.close();
         }
         try {
-            if (!left.await(LEAVE_LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
-                LOG.warn("the controllers did not confirm that this process has left; its lease will run out");
+            if (threads.closing().awaitOut()) {
+                tellControllers();
             }
             if (store != null) {
                 store.close();
@@ -190,6 +208,16 @@ public final class Member implements AutoCloseable {
             Thread.currentThread().interrupt();
         } catch (IOException e) {
             LOG.warn("could not close the data folder", e);
+        }
+    }
+
+    private void tellControllers() throws InterruptedException {
+        CountDownLatch left = new CountDownLatch(1);
+        try (var _ = loop.lock()) {
+            membership.leave(threadsAbroad, left::countDown);
+        }
+        if (!left.await(LEAVE_LIMIT.toNanos(), TimeUnit.NANOSECONDS)) {
+            LOG.warn("the controllers did not confirm that this process has left; its lease will run out");
         }
     }
 }

@@ -25,7 +25,7 @@ final class CurrentIncarnation {
     private @Nullable Wiring wiring;
     private boolean closed;
 
-    /** The threads of earlier incarnations that may still run. */
+    /** Dead threads that may still run, and that no present incarnation need list. */
     private final List<ThreadSegment> leftOver = new ArrayList<>();
 
     private String lastExpulsion = "this process has not joined the cluster";
@@ -53,7 +53,10 @@ final class CurrentIncarnation {
     void failThreads() {
         closed = true;
         lastExpulsion = LEFT;
-        ifPresent(present -> present.segments().forEach(segment -> segment.kill(LEFT)));
+        ifPresent(present -> {
+            leftOver.addAll(present.segments()); // one that is fenced may still be cleaning up
+            present.segments().forEach(segment -> segment.kill(LEFT));
+        });
         awaitingJoin.forEach(LockSupport::unpark);
     }
 

@@ -12,8 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the calling Java thread's segment, and makes one for an application's thread at its first use. It also serves
- * the <em>polls</em> that woven code makes in loops, which stop a dead thread and make a busy one yield.
+ * Finds the calling Java thread's segment, and makes one for an application's thread at its first use.
  */
 final class CurrentSegment {
 
@@ -25,12 +24,18 @@ final class CurrentSegment {
 
     /** Only for the application's own threads. The scheduler knows the segments of ours, which then need no map. */
     @SuppressWarnings("ThreadLocalUsage") // the simulation runs many runtimes in one JVM
-    private final ThreadLocal<@Nullable ThreadSegment> ordinary = new ThreadLocal<>();
+    private final ThreadLocal<@Nullable ThreadSegment> ordinary = ThreadLocal.withInitial(CurrentSegment::leftOver);
 
     CurrentSegment(Loop loop, CurrentIncarnation current, ClassLoader loader) {
         this.loop = loop;
         this.current = current;
         this.loader = loader;
+    }
+
+    /** A thread that an earlier session left dead, and that has not got over it, is dead in this one too. */
+    private static @Nullable ThreadSegment leftOver() {
+        ThreadSegment known = ThreadSegments.of(Thread.currentThread());
+        return known != null && known.death() != null && (known.isStarted() || known.isInside()) ? known : null;
     }
 
     /** Null if the calling Java thread is no logical thread yet. */
@@ -82,8 +87,8 @@ final class CurrentSegment {
         return attached;
     }
 
-    private boolean isReborn(ThreadSegment segment, Death death) {
-        try (var _ = loop.lock()) {
+    private static boolean isReborn(ThreadSegment segment, Death death) {
+        try (var _ = segment.loop().lock()) {
             if (segment.lifetime() == null || !segment.lifetime().ordinary || segment.isInside()) {
                 death.forgetError();
                 return false;
@@ -95,21 +100,9 @@ final class CurrentSegment {
 
     /** See {@link Threads#poll}. */
     void poll() {
-        ThreadSegment segment = get();
-        if (segment != null) {
-            Death death = segment.death();
-            if (death == null) {
-                // Mostly the flag is up for another thread's slice. Every spinner comes here then, so take no lock.
-                boolean held = segment.hasLeaseLapsed() || segment.mustKeepOut();
-                if (held && (segment.frame() != null || segment.callChain().size() > 0)) {
-                    segment.await(() -> true);
-                }
-            } else if (death.mustStop(segment, loop.nanoTime())) {
-                death.forgetError();
-                throw segment.failure(death);
-            }
-        }
+        ThreadPolls.poll();
         if (loop.sliceUsed()) {
+            ThreadSegment segment = get();
             if (segment != null) {
                 segment.stack.yielded();
             }
@@ -118,10 +111,6 @@ final class CurrentSegment {
     }
 
     void pollInHandler() {
-        ThreadSegment segment = get();
-        Death death = segment == null ? null : segment.death();
-        if (segment != null && death != null && segment.isInside() && death.skipsHandlers(loop.nanoTime())) {
-            throw segment.failure(death);
-        }
+        ThreadPolls.pollInHandler();
     }
 }

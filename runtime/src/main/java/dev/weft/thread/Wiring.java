@@ -263,6 +263,9 @@ final class Wiring implements Upcalls {
             case Raised raised -> interrupts.acknowledged(raised.number());
             case Message.Probe probe -> bodyWaits.follow(probe);
             case Dead dead -> fencing.told(from, dead);
+            case Message.GivenUp news -> fencing.told(news);
+            case Message.Reclaim reclaim -> fencing.asked(from, reclaim);
+            case Message.Reclaimed reclaimed -> fencing.answered(reclaimed);
             case Stopped stopped -> fencing.confirmed(from, stopped);
             case Join join -> origin.join(from, join);
             case Unjoin unjoin -> origin.unjoin(from, unjoin);
@@ -317,7 +320,8 @@ final class Wiring implements Upcalls {
         if (local.expelled() != null) {
             return;
         }
-        local.setLapsed(!local.membership.leased());
+        boolean lapsed = !local.membership.leased();
+        local.setLapsed(lapsed);
         notices.tick();
         saveTracker.tick();
         deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
@@ -325,7 +329,7 @@ final class Wiring implements Upcalls {
         loans.retry();
         origin.tick();
         local.wakeStalled();
-        ticking = local.hasLeaseLapsed() || !isIdle();
+        ticking = lapsed || !isIdle();
         if (ticking) {
             local.loop.schedule(Limits.TICK_NANOS, this::tick);
         }

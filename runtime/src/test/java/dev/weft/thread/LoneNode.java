@@ -156,6 +156,7 @@ final class LoneNode implements AutoCloseable {
     private Shards shards() {
         return fake(Shards.class, (name, arguments) -> switch (name) {
             case "serves" -> primary == SELF;
+            case "refsWithTrailer" -> List.of();
             case "term" -> 1;
             case "read" -> stored;
             case "view" -> stored == null ? null : new In(stored);

@@ -209,7 +209,6 @@ class CrashTest {
     void aLockThatIsLostWithItsNodeWaitsForAHandlerThatIsStuckFurtherOut() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box outer = boxes.get(0);
-        armHandler(outer);
         Box called = boxes.get(1);
         Box arrived = boxes.get(2);
         Box held = Box.beside(called); // no other node hears of this lock
@@ -255,7 +254,6 @@ class CrashTest {
     void aLockThatIsLostWhileTheHeadReturnsToItWaitsForAHandlerThatIsStuckFurtherOut() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box outer = boxes.get(0);
-        armHandler(outer);
         Box called = boxes.get(1);
         Box arrived = boxes.get(2);
         Box held = Box.beside(called);
@@ -289,7 +287,6 @@ class CrashTest {
     void aHandlerThatIsStuckFurtherOutKeepsOnlyItsThreadsLocksIfTheHeadHasSurvived() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box outer = boxes.get(0);
-        armHandler(outer);
         Box called = boxes.get(1);
         Box head = boxes.get(2);
         Box held = Box.beside(called);
@@ -313,11 +310,6 @@ class CrashTest {
         assertThat(rival.isAlive()).as("the stuck thread's lock is still held").isTrue();
         releaseHandler(outer);
         assertThat(rival.join(EVENTUALLY)).isZero();
-    }
-
-    /** An earlier test may have left a permit on that node, and the handler would then not be stuck. */
-    private static void armHandler(Box beside) throws Exception {
-        beside.call(() -> HANDLER.drainPermits());
     }
 
     private static void releaseHandler(Box beside) throws Exception {

@@ -150,6 +150,24 @@ class EmbeddedTest {
         }
     }
 
+    /** clients/08, clients/10, history/04 */
+    @Test
+    void aClosedSessionsThreadsFailCleanUpAndKeepTheirLocksUntilTheyAreOut() throws Exception {
+        try (Command connected = client(
+                        true, ClosingClient.class, List.of(), cluster.dir().toString());
+                Command inProcess = client(true, ClosingClient.class, List.of())) {
+            String[] both = {
+                "waiter: ThreadFailedError",
+                "started: ThreadFailedError",
+                "cleaned up: true",
+                "holder: ThreadFailedError",
+                "rival at last: 0, balance 0"
+            };
+            assertThat(connected.awaitSuccess()).contains(both).contains("rival: still waits");
+            assertThat(inProcess.awaitSuccess()).contains(both);
+        }
+    }
+
     @Test
     void anInterruptLeavesASocketOpen() throws Exception {
         try (Command client =

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * ADMITTED -> MEMBER     it has a view and a lease; listeners hear "joined"
  * ADMITTED -> JOINING    evicted, or still no lease after a long time
  * MEMBER   -> JOINING    evicted, or no lease for too long; listeners hear "expelled"
+ * MEMBER   -> SILENT     it is about to leave, and its threads have yet to stop
  * any      -> LEAVING -> STOPPED    a clean exit
  * </pre>
  *
@@ -49,6 +50,7 @@ public final class MembershipClient implements Membership {
         JOINING,
         ADMITTED,
         MEMBER,
+        SILENT,
         LEAVING,
         STOPPED
     }
@@ -108,6 +110,13 @@ public final class MembershipClient implements Membership {
     /** Starts joining. The caller holds the loop lock. */
     public void start() {
         tick();
+    }
+
+    /** Stops using and renewing the lease, which the controllers wait out unless {@link #leave} follows. Listeners hear nothing. */
+    public void fallSilent() {
+        if (phase == Phase.MEMBER) {
+            endIncarnation(Phase.SILENT);
+        }
     }
 
     /**
@@ -207,7 +216,7 @@ public final class MembershipClient implements Membership {
     }
 
     private void tick() {
-        if (phase == Phase.LEAVING || phase == Phase.STOPPED) {
+        if (phase == Phase.SILENT || phase == Phase.LEAVING || phase == Phase.STOPPED) {
             return;
         }
         tickAt = now();

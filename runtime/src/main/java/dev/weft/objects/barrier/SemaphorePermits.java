@@ -1,8 +1,10 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.BorrowedPermits;
+import dev.weft.values.object.Reachable;
 import java.util.IdentityHashMap;
 import java.util.concurrent.Semaphore;
 
@@ -25,36 +27,46 @@ public final class SemaphorePermits {
                 borrowed = new IdentityHashMap<>(2);
                 frame.setPermits(borrowed);
             }
-            borrowed.merge(semaphore, count, Integer::sum);
-            BorrowedPermits.add(semaphore, count);
+            // In the frame, a count above 0 says that a handler would give some back.
+            borrowed.merge(semaphore, handlerReleases ? count : 0, Math::max);
+            BorrowedPermits.borrow(semaphore, frame, count);
         }
     }
 
     public static void releasing(Semaphore semaphore, int count) {
-        Frame frame = CurrentThreads.frame();
-        IdentityHashMap<Semaphore, Integer> borrowed = frame == null ? null : frame.permits();
-        int own = borrowed == null ? 0 : borrowed.getOrDefault(semaphore, 0);
-        if (borrowed != null && own > 0 && count > 0) {
-            borrowed.put(semaphore, Math.max(0, own - count));
-            BorrowedPermits.add(semaphore, -Math.min(own, count));
+        if (count > 0 && CurrentThreads.maybe() != null) {
+            BorrowedPermits.release(semaphore, CurrentThreads.frame(), count);
         }
     }
 
-    /** Comes before the frame's last save. A failed thread's handlers may have been skipped, so this gives its back. */
+    /**
+     * Comes before the frame's last save. A failed thread gives its permits back, since its handlers may have been skipped
+     * and its writes are undone. One that it took for good from a semaphore outside the state stays taken.
+     */
     public static void settle(Frame frame) {
         IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
         if (borrowed == null) {
             return;
         }
         frame.setPermits(null);
-        borrowed.values().removeIf(count -> count == 0);
-        borrowed.forEach((semaphore, count) -> {
-            BorrowedPermits.add(semaphore, -count);
-            if (frame.isDead()) {
-                semaphore.release(count);
-            } else {
+        borrowed.forEach((semaphore, inHandlers) -> {
+            int count = BorrowedPermits.settle(semaphore, frame);
+            if (count > 0 && !frame.isDead()) {
                 ChangeReports.changing(semaphore);
+            } else if (count > 0 && (inHandlers > 0 || isInState(semaphore, frame))) {
+                semaphore.release(count);
             }
         });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // parts are known by identity
+    private static boolean isInState(Semaphore semaphore, Frame frame) {
+        Object body = frame.maybeBody();
+        boolean[] found = {false};
+        Reachable.walk(body, value -> {
+            found[0] |= value == semaphore;
+            return !found[0] && (value == body || Identity.of(value) == null);
+        });
+        return found[0];
     }
 }

@@ -15,10 +15,16 @@ public final class CurrentThreads {
 
     private static volatile @Nullable Threads installed;
 
+    /** The runtime that was installed last. Its dead threads may still have to be stopped once it is closed. */
+    private static volatile @Nullable Threads latest;
+
     private CurrentThreads() {}
 
     public static void set(@Nullable Threads threads) {
         installed = threads;
+        if (threads != null) {
+            latest = threads;
+        }
     }
 
     /** Null while this process is in no cluster. */
@@ -45,9 +51,9 @@ public final class CurrentThreads {
         return threads == null ? null : threads.frame();
     }
 
-    /** Does nothing outside a cluster. An error in a class's initialiser would ruin the class for healthy threads, so a death waits until it is over. */
+    /** Does nothing before the first session. An error in a class's initialiser would ruin the class for healthy threads, so a death waits until it is over. */
     public static void tell(Consumer<Threads> event) {
-        Threads threads = installed;
+        Threads threads = latest;
         if (threads != null) {
             try {
                 event.accept(threads);

@@ -30,13 +30,14 @@ public final class LocalMember implements Messenger {
     public final Membership membership;
     public final MonitorNames monitorNames;
     public final long self;
+    public final GivenUpThreads givenUp = new GivenUpThreads(this);
 
     private final @Nullable Shards shards;
     private Set<Sleeper> stalled = new LinkedHashSet<>();
-    private @Nullable String expelled;
+    private volatile @Nullable String expelled;
 
-    /** Whether this incarnation has raised {@link Attention} for want of a lease. Polls read it without the lock. */
-    volatile boolean lapsed;
+    /** Whether this incarnation has raised {@link Attention} for want of a lease. */
+    private boolean lapsed;
 
     /** @param shards null on a client */
     public LocalMember(
@@ -97,6 +98,9 @@ public final class LocalMember implements Messenger {
     @Override
     public void send(long to, Links.Lane lane, Message message) {
         if (expelled == null) {
+            if (!(message instanceof Message.GivenUp || message instanceof Message.Dead)) {
+                givenUp.tell(to, lane);
+            }
             links.send(to, lane, message);
         }
     }
@@ -131,7 +135,8 @@ public final class LocalMember implements Messenger {
         lapsed = now;
     }
 
+    /** By the clock, since a thread may thaw before the next tick. Needs no lock. */
     public boolean hasLeaseLapsed() {
-        return lapsed;
+        return expelled != null || !membership.leased();
     }
 }

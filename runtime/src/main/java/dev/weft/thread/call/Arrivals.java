@@ -47,7 +47,9 @@ public final class Arrivals {
     public void called(long from, Call call) {
         transfers.headArrived(call.thread());
         ThreadSegment known = segments.get(call.thread());
-        if ((known != null && known.death() != null) || heads.hasLostMember(call.callChain())) {
+        if ((known != null && known.death() != null)
+                || heads.hasLostMember(call.callChain())
+                || local.givenUp.has(call.thread())) {
             return; // the caller will hear of the same death or eviction
         }
         ThreadSegment segment = known != null ? known : segments.create(call.thread(), call.callChain());

@@ -137,6 +137,9 @@ public final class SynchronizedBlocks {
             // An interrupt that came first has kept it from releasing. The owner tells by the token.
             outcome = interrupted.yes() ? TaskGroup.State.OPEN : TaskGroup.State.RELEASED;
             return interrupted;
+        } catch (ThreadFailedError e) {
+            Objects.requireNonNull(segment.death()).setWaitingOn(segment.monitorName(ref));
+            throw e;
         } finally {
             RemoteHold.end(segment, ref, outcome, false);
         }

@@ -5,8 +5,10 @@ import dev.weft.thread.head.Outcall;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One member's record of a dead thread, from its {@link Death} until it is fenced. */
@@ -46,6 +48,14 @@ final class DeadThread {
     final TerminationEcho echo;
     final LostMonitors lostMonitors;
 
+    /** A head that died here was waiting on no other member. */
+    final boolean hadHead;
+
+    /** By the monitors' names; see {@link Reclaims}. */
+    final Map<Long, Reclaims.Claim> claims = new HashMap<>();
+
+    boolean awaitsMonitor;
+
     /** The monitors and private locks that the thread held anywhere, as far as this member knows. It only grows. */
     private final Set<Long> monitors = new LinkedHashSet<>();
 
@@ -63,6 +73,7 @@ final class DeadThread {
     DeadThread(ThreadSegment segment, Death death, TerminationEcho.Cluster cluster) {
         this.segment = segment;
         this.death = death;
+        hadHead = segment.hasHead();
         monitors.addAll(segment.callChain().monitors());
         monitors.addAll(segment.locks().anchoredObjects());
         List<TerminationEcho.Callee> callees = callees(segment);

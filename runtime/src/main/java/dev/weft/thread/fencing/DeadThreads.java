@@ -118,15 +118,25 @@ final class DeadThreads {
         report.move(thread, State.UNWINDING);
     }
 
-    /** Wakes a thread that sleeps or blocks in application code. Only an interrupt can. */
-    private static void interruptIfAsleep(DeadThread thread) {
+    /**
+     * Wakes a thread that is parked in application code, if its next poll would stop it. Only an interrupt can. One that
+     * runs is left to its polls, since an interrupt would close any channel that it is using.
+     */
+    private void interruptIfAsleep(DeadThread thread) {
         ThreadSegment segment = thread.segment;
-        if (segment.thread() != null
+        Thread java = segment.thread();
+        if (java != null
                 && !segment.isBlocked()
-                && (segment.isStarted() || segment.isInside())
-                && !ClassInits.isRunning(segment.thread())) {
+                && thread.death.mustStop(segment, local.loop.nanoTime())
+                && isParked(java)
+                && !ClassInits.isRunning(java)) {
             segment.wakeWithInterrupt(thread.death);
         }
+    }
+
+    private static boolean isParked(Thread java) {
+        Thread.State state = java.getState();
+        return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
     }
 
     void reviewSoon(DeadThread thread) {
@@ -199,12 +209,11 @@ final class DeadThreads {
         boolean inside = segment.isInside();
 
         // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
-        boolean runs =
-                inside || (segment.lifetime() != null && segment.lifetime().runsOn());
+        boolean runs = inside || ThreadSegments.runs(segment);
         if (segment.lifetime() != null && (!runs || graceIsOver)) {
             origin.failed(segment);
         }
-        if (runs && graceIsOver) {
+        if (runs) {
             interruptIfAsleep(thread);
         }
         anyRuns |= runs;
@@ -240,7 +249,7 @@ final class DeadThreads {
     /** One that is blocked in the runtime, or on another member, may only await its turn. */
     private long stuckNanos(DeadThread thread, boolean runsHere) {
         long nanos = Limits.STUCK_NANOS + unfenced.size() * STUCK_NANOS_PER_DEAD;
-        return runsHere && !thread.segment.isBlocked()
+        return runsHere && (!thread.segment.isBlocked() || thread.awaitsMonitor)
                 ? Math.min(nanos, LONGEST_UNWINDING_NANOS)
                 : LONGEST_UNWINDING_NANOS;
     }
@@ -248,11 +257,12 @@ final class DeadThreads {
     /** The segment has left all shared calls and monitors here. */
     private void clearUp(DeadThread thread) {
         ThreadSegment segment = thread.segment;
-        rollbacks.stopped(segment);
+
         boolean holdsAnything = rollbacks.awaitsFence(segment) || !thread.closedShards.isEmpty();
         if (thread.state() == State.STOPPED && (local.expelled() != null || thread.echo.advance(holdsAnything))) {
             report.move(thread, State.FENCED);
             unfenced.remove(segment);
+            local.givenUp.fenced(segment.id);
             segments.remove(segment);
         }
         if (thread.state() == State.FENCED) {

@@ -39,6 +39,7 @@ public final class Fencing implements TerminationEcho.Cluster {
     private final BarrierReport report;
     private final DeadThreads dead;
     private final EvictionScan evictionScan;
+    private final Reclaims reclaims;
 
     /** An eviction can bring tens of thousands of notices at once. */
     private final SlicedScan<Runnable> notices;
@@ -61,6 +62,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         this.segments = segments;
         this.interrupts = interrupts;
         evictionScan = new EvictionScan(local, segments, this);
+        reclaims = new Reclaims(local, rollbacks.monitors);
         report = new BarrierReport(local, loans::unclaimed);
         dead = new DeadThreads(local, segments, rollbacks, origin, report, evictionScan::searchedEpoch);
         notices = new SlicedScan<>(local.loop, Runnable::run, () -> {});
@@ -68,10 +70,18 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     /** Gives up on the thread. */
     public void kill(ThreadSegment segment, String reason) {
+        kill(segment, reason, !segment.hasHead());
+    }
+
+    /** @param headMayLive whether the head is elsewhere, and no view will tell it */
+    private void kill(ThreadSegment segment, String reason, boolean headMayLive) {
         if (segment.death() == null) {
+            if (headMayLive && segment.lifetime() != null) {
+                local.givenUp.add(segment.id);
+            }
             DeadThread thread = declareDead(segment, reason);
-            if (!thread.lostMonitors.hasToldOrigin()) {
-                thread.echo.tellOrigin();
+            if (headMayLive || !thread.lostMonitors.hasToldOrigin()) {
+                thread.echo.tellOrigin(headMayLive ? Dead.Answer.NONE_BUT_PUBLISH : Dead.Answer.NONE);
             }
         }
     }
@@ -94,7 +104,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         CallChain callChain = segment.callChain();
         if (segment.hasHead()
                 || TerminationEcho.indexOf(callChain, member) > TerminationEcho.indexOf(callChain, local.self)) {
-            kill(segment, reason);
+            kill(segment, reason, false);
         } else {
             declareDead(segment, reason);
         }
@@ -133,6 +143,9 @@ public final class Fencing implements TerminationEcho.Cluster {
     public void told(long from, Dead notice) {
         notices.add(() -> {
             DeadThread thread = ensureDead(segments.get(notice.thread()), notice.reason());
+            if (thread != null && notice.answer() == Dead.Answer.NONE_BUT_PUBLISH) {
+                local.givenUp.add(notice.thread());
+            }
             if (thread == null) {
                 TerminationEcho.answerAtOnce(this, from, notice.thread(), notice.answer());
             } else if (notice.answer() == Dead.Answer.WHEN_STOPPED_THERE) {
@@ -142,6 +155,36 @@ public final class Fencing implements TerminationEcho.Cluster {
                 thread.echo.asked(from, notice.answer());
             }
         });
+    }
+
+    /** Unlike a notice it does not wait its turn, since the next message may follow from the thread's error. */
+    public void told(Message.GivenUp news) {
+        for (ThreadId thread : local.givenUp.hear(news)) {
+            ensureDead(segments.get(thread), "its origin has given it up");
+        }
+    }
+
+    public void asked(long from, Message.Reclaim reclaim) {
+        reclaims.asked(from, reclaim, ensureDead(segments.get(reclaim.thread()), reclaim.reason()));
+    }
+
+    public void answered(Message.Reclaimed answer) {
+        DeadThread thread = dead.get(segments.get(answer.thread()));
+        if (thread != null) {
+            Reclaims.answered(thread, answer.monitor(), answer.held());
+        }
+    }
+
+    /**
+     * For a dead thread that is about to run more of the application's code, without the lock. Waits for the monitors
+     * around that code, and returns whether it has them; see {@link Reclaims}.
+     */
+    public boolean reclaimMonitors(ThreadSegment segment) {
+        DeadThread thread;
+        try (var _ = local.loop.lock()) {
+            thread = dead.get(segment);
+        }
+        return thread == null || reclaims.await(thread);
     }
 
     public void confirmed(long from, Stopped answer) {
@@ -155,10 +198,13 @@ public final class Fencing implements TerminationEcho.Cluster {
         view.condemned().forEach((thread, reason) -> {
             ThreadSegment segment = segments.get(thread);
             if (segment != null) {
-                kill(segment, reason);
+                kill(segment, reason, false);
             }
         });
         boolean anyGone = evictionScan.viewChanged(view);
+        if (anyGone) {
+            local.givenUp.forgetGone();
+        }
         boolean listsChanged = readStuck(view);
         if (listsChanged) {
             shareLists();
@@ -233,7 +279,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         return !stuckMonitors.isEmpty() && stuckMonitors.contains(local.monitorNames.ofPrivateLocks(ref));
     }
 
-    /** The member's locks may have moved already, so its threads get no grace inside them. */
+    /** The member's locks may have moved already, so the runtime's threads get no grace inside them. */
     public void expelled(String reason) {
         for (ThreadSegment segment : List.copyOf(segments.values())) {
             DeadThread thread = ensureDead(segment, reason);

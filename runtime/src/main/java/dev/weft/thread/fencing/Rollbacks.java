@@ -30,7 +30,7 @@ public final class Rollbacks {
 
     private final LocalMember local;
     private final ResidentObjects residents;
-    private final Monitors monitors;
+    final Monitors monitors;
     final Restorer restorer;
     private final Origin origin;
 
@@ -53,17 +53,10 @@ public final class Rollbacks {
         dirty.computeIfAbsent(segment, _ -> new ArrayList<>()).add(new DirtyFields(resident, fields));
     }
 
-    /** The dead segment has left all shared calls and monitors here. */
-    void stopped(ThreadSegment segment) {
-        ResidentObject resident = monitors.takeRegained(segment);
-        if (resident != null) {
-            freeMonitor(segment, resident);
-        }
-    }
-
     /** Whether {@link #fenced} has anything to do for the stopped segment. */
     boolean awaitsFence(ThreadSegment segment) {
         return segment.monitors.held() != null
+                || monitors.isDeadWaiter(segment)
                 || dirty.containsKey(segment)
                 || segment.locks().hasPinned();
     }
@@ -71,6 +64,7 @@ public final class Rollbacks {
     /** No part of the dead segment can run anywhere. May be called again. */
     void fenced(ThreadSegment segment) {
         residents.unpinAll(segment);
+        monitors.forgetDeadWaiter(segment);
         while (segment.monitors.held() != null) {
             freeMonitor(segment, segment.monitors.held());
         }

@@ -117,9 +117,9 @@ final class TerminationEcho {
     }
 
     /** Makes the origin begin its echo, and give the thread's callers their error. */
-    void tellOrigin() {
+    void tellOrigin(Dead.Answer answer) {
         if (thread.origin() != cluster.self()) {
-            cluster.send(thread.origin(), new Dead(thread, Dead.Answer.NONE, 0, reason));
+            cluster.send(thread.origin(), new Dead(thread, answer, 0, reason));
         }
     }
 
@@ -140,7 +140,7 @@ final class TerminationEcho {
 
     /** Also serves a member that has no part of the thread: it had none, or forgot it after it had stopped. */
     static void answerAtOnce(Cluster cluster, long to, ThreadId thread, Dead.Answer answer) {
-        if (answer != Dead.Answer.NONE) {
+        if (answer != Dead.Answer.NONE && answer != Dead.Answer.NONE_BUT_PUBLISH) {
             cluster.send(to, new Stopped(thread, answer == Dead.Answer.WHEN_STOPPED_THERE));
         }
     }

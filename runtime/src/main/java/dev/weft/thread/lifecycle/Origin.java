@@ -157,6 +157,9 @@ public final class Origin {
                 if (segment.death() == null && segment.inherit()) {
                     segment.resume(); // it fails if its interrupter's writes are lost
                 }
+                if (segment.death() == null && segment.hasLeaseLapsed()) {
+                    segment.await(() -> true); // others may have been told that it has failed
+                }
             }
         } catch (Throwable e) {
             OutOfMemory.inApplication(e);

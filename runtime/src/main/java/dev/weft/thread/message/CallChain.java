@@ -70,6 +70,15 @@ public final class CallChain implements Writable {
         size = Math.min(size, newSize);
     }
 
+    public boolean holdsAny() {
+        for (int i = 0; i < size; i++) {
+            if (monitor(i) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean holdsAnyOn(long member) {
         for (int i = 0; i < size(); i++) {
             if (member(i) == member && monitor(i) != 0) {

@@ -49,6 +49,9 @@ public sealed interface Message extends Writable {
             case 43 -> new ToHead(ThreadId.read(in), in.varint(), in.varint());
             case 44 -> new HeadStatus(in.varint(), Thread.State.values()[in.u8()], in.bool());
             case 50 -> new Probe(ThreadId.read(in), ThreadId.read(in), in.count(), in.i64(), in.i64());
+            case 70 -> new GivenUp(in.varint(), in.varint(), Baggage.readNumbers(in));
+            case 71 -> new Reclaim(ThreadId.read(in), in.i64(), in.string());
+            case 72 -> new Reclaimed(ThreadId.read(in), in.i64(), in.bool());
             case 60 -> new Piece(ThreadId.read(in), in.bool(), in.bytes());
             case 61 -> new PieceTaken();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
@@ -256,7 +259,9 @@ public sealed interface Message extends Writable {
             NONE,
             AT_ONCE,
             WHEN_STOPPED_THERE,
-            WHEN_STOPPED
+            WHEN_STOPPED,
+            /** As NONE, to the origin. The head may still be alive somewhere, and no view will tell it. */
+            NONE_BUT_PUBLISH
         }
 
         @Override
@@ -272,6 +277,37 @@ public sealed interface Message extends Writable {
         public void write(Out out) {
             thread.write(out.u8(5));
             out.bool(local);
+        }
+    }
+
+    /**
+     * News of the threads that an origin has given up; see {@code GivenUpThreads}.
+     *
+     * @param floor the threads of all earlier entries are fenced
+     * @param entries pairs of a place on the origin's list and a thread's number
+     */
+    record GivenUp(long origin, long floor, long[] entries) implements Message {
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(70).varint(origin).varint(floor), entries);
+        }
+    }
+
+    /** To a monitor's owner: a dead thread is about to run handlers inside it; see {@code Reclaims}. */
+    record Reclaim(ThreadId thread, long monitor, String reason) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(71));
+            out.i64(monitor).string(reason);
+        }
+    }
+
+    /** Answers {@link Reclaim}. Unless {@code held}, the thread queues, and a second answer follows. */
+    record Reclaimed(ThreadId thread, long monitor, boolean held) implements Message {
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(72));
+            out.i64(monitor).bool(held);
         }
     }
 

@@ -4,20 +4,19 @@ import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
-import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
-import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Monitor.Place;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,10 @@ public final class Monitors {
     private final Meters meters;
     private final Predicate<Ref> heldByStuckThread;
 
-    /** Monitors that dead waiters regained only to run their handlers. */
-    private final Map<ThreadSegment, ResidentObject> regained = new HashMap<>();
+    /** The object that a thread died waiting on, which stays in use until the fence, and who awaits its monitor. */
+    private record DeadWaiter(ResidentObject resident, List<Runnable> whenHeld) {}
+
+    private final Map<ThreadSegment, DeadWaiter> deadWaiters = new HashMap<>();
 
     private long tokens;
 
@@ -73,7 +74,9 @@ public final class Monitors {
     public void giveUp(ThreadSegment segment, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
             segment.callChain().pop(segment.monitorName(resident));
-            withdraw(segment, resident);
+            if (!isDeadWaiter(segment)) {
+                withdraw(segment, resident);
+            }
         }
     }
 
@@ -137,7 +140,9 @@ public final class Monitors {
             segment.await(wait::step);
             unlocked.holding(segment, resident);
         } catch (ThreadFailedError e) {
-            regainToUnwind(segment, resident, wait.begun);
+            try (var _ = local.loop.lock()) {
+                endWaitOfDead(segment);
+            }
             throw e;
         } finally {
             if (wait.timer != null) {
@@ -167,6 +172,7 @@ public final class Monitors {
         boolean step() {
             if (!begun) {
                 begun = true;
+                segment.monitors.setReleased(resident);
                 Causality.exchangeDepsOnExit(segment, resident);
                 free(segment, resident);
                 resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
@@ -188,6 +194,7 @@ public final class Monitors {
             if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
                 return false;
             }
+            segment.monitors.setReleased(null);
             if (interrupted) {
                 segment.clearInterrupt();
             }
@@ -195,35 +202,47 @@ public final class Monitors {
         }
     }
 
-    /** A dead waiter's handlers are inside the monitor. It has the grace to regain it; after that they are skipped. */
-    private void regainToUnwind(ThreadSegment segment, ResidentObject resident, boolean released) {
-        Death death = Objects.requireNonNull(segment.death());
-        if (!released) {
-            return;
-        }
-        try (var _ = local.loop.lock()) {
+    /** The segment's own thread or a {@link #reclaim} may be the first to find that it has died in {@code wait}. */
+    private void endWaitOfDead(ThreadSegment segment) {
+        ResidentObject resident = segment.monitors.released();
+        if (resident != null) {
+            segment.monitors.setReleased(null);
+            residents.use(resident);
             withdraw(segment, resident);
+            deadWaiters.put(segment, new DeadWaiter(resident, new ArrayList<>(1)));
         }
-        if (resident.touchedBy(segment) == 0 && (segment.frame() == null || segment.frame().resident != resident)) {
-            return; // the block's code is not in this object
-        }
-        segment.block(() -> {
-            if (!resident.isDiscarded() && local.expelled() == null && take(segment, resident)) {
-                regained.put(segment, resident);
-                return true;
-            }
-            if (!resident.isDiscarded() && !segment.wakeAt(death.atNanos + Limits.GRACE_NANOS / 2)) {
-                return false;
-            }
-            withdraw(segment, resident);
-            death.skipHandlers();
-            return true;
-        });
     }
 
-    /** The monitor that a dead waiter regained for its handlers, if any. It is free to go once they have run. */
-    public @Nullable ResidentObject takeRegained(ThreadSegment segment) {
-        return regained.remove(segment);
+    /**
+     * Returns whether the dead segment has the monitor of that name, which it has entered. If it died waiting and another
+     * thread has it, it joins the queue, and the action runs when its turn comes.
+     */
+    public boolean reclaim(ThreadSegment segment, long name, Runnable whenHeld) {
+        endWaitOfDead(segment);
+        DeadWaiter waiter = deadWaiters.get(segment);
+        if (waiter == null || segment.monitorName(waiter.resident) != name) {
+            return true;
+        }
+        ResidentObject resident = waiter.resident;
+        if (resident.holder() == null) {
+            grant(segment, resident); // even if it is listed as stuck, since that is for this very thread
+        } else if (!take(segment, resident)) {
+            waiter.whenHeld.add(whenHeld);
+        }
+        return resident.holder() == segment;
+    }
+
+    public boolean isDeadWaiter(ThreadSegment segment) {
+        return deadWaiters.containsKey(segment);
+    }
+
+    /** The segment is fenced. */
+    public void forgetDeadWaiter(ThreadSegment segment) {
+        DeadWaiter waiter = deadWaiters.remove(segment);
+        if (waiter != null) {
+            segment.leaveLine();
+            residents.leave(waiter.resident);
+        }
     }
 
     /**
@@ -287,5 +306,9 @@ public final class Monitors {
         residents.use(resident);
         resident.beginHold(segment);
         segment.wake();
+        DeadWaiter waiter = segment.death() == null ? null : deadWaiters.get(segment);
+        if (waiter != null) {
+            waiter.whenHeld.forEach(Runnable::run);
+        }
     }
 }

@@ -21,6 +21,9 @@ public final class MonitorUse {
     @Nullable
     ResidentObject awaited;
 
+    /** The object whose monitor it has let go in {@code wait}, until it goes on with it. */
+    private @Nullable ResidentObject released;
+
     /** Only {@link Monitor#move} changes this and its two neighbours. */
     Monitor.Place place = Monitor.Place.NONE;
 
@@ -69,6 +72,14 @@ public final class MonitorUse {
                 ? awaitedBody.awaitedForBody()
                 : awaited != null && !place.isWaiting() ? awaited.holder : null;
         return blocker != null ? blocker.id : joined;
+    }
+
+    public void setReleased(@Nullable ResidentObject resident) {
+        released = resident;
+    }
+
+    public @Nullable ResidentObject released() {
+        return released;
     }
 
     public void startClock(long nowNanos) {

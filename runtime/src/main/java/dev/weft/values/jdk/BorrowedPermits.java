@@ -1,24 +1,77 @@
 package dev.weft.values.jdk;
 
 import dev.weft.values.reflect.FieldSlot;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** How many of each semaphore's permits running calls have borrowed. They are saved as free. */
 public final class BorrowedPermits {
     private static final FieldSlot SYNC = FieldSlot.of(Semaphore.class, "sync");
 
-    /** By the semaphore's sync, which a subclass shares with the plain copy that is written for it. No count is 0. */
-    private static final Map<Object, Integer> COUNTS = new ConcurrentHashMap<>();
+    /** One semaphore's borrowers, the oldest first. Only the total is read outside the map's {@code compute}. */
+    private static final class Loans {
+        final SequencedMap<Object, Integer> counts = new LinkedHashMap<>();
+        final AtomicInteger total = new AtomicInteger();
+
+        /** Returns how many of them the borrower had. */
+        int end(Object borrower, int most) {
+            int had = counts.getOrDefault(borrower, 0);
+            int ended = Math.min(had, most);
+            if (ended == had) {
+                counts.remove(borrower);
+            } else {
+                counts.put(borrower, had - ended);
+            }
+            total.addAndGet(-ended);
+            return ended;
+        }
+    }
+
+    /** By the semaphore's sync, which a subclass shares with the plain copy that is written for it. No total is 0. */
+    private static final Map<Object, Loans> LOANS = new ConcurrentHashMap<>();
 
     private BorrowedPermits() {}
 
-    public static void add(Semaphore semaphore, int change) {
-        COUNTS.merge(SYNC.require(semaphore), change, (count, more) -> count + more == 0 ? null : count + more);
+    public static void borrow(Semaphore semaphore, Object borrower, int count) {
+        LOANS.compute(SYNC.require(semaphore), (_, known) -> {
+            Loans loans = known == null ? new Loans() : known;
+            loans.counts.merge(borrower, count, Integer::sum);
+            loans.total.addAndGet(count);
+            return loans;
+        });
+    }
+
+    /** Permits have no owner. Those that the releaser has not borrowed itself, it gives back for others. */
+    public static void release(Semaphore semaphore, @Nullable Object releaser, int count) {
+        if (LOANS.isEmpty()) {
+            return;
+        }
+        LOANS.computeIfPresent(SYNC.require(semaphore), (_, loans) -> {
+            int left = count - (releaser == null ? 0 : loans.end(releaser, count));
+            while (left > 0 && loans.total.get() > 0) {
+                left -= loans.end(loans.counts.firstEntry().getKey(), left);
+            }
+            return loans.total.get() == 0 ? null : loans;
+        });
+    }
+
+    /** Returns how many the borrower still had, which are no longer counted. */
+    public static int settle(Semaphore semaphore, Object borrower) {
+        int[] had = {0};
+        LOANS.computeIfPresent(SYNC.require(semaphore), (_, loans) -> {
+            had[0] = loans.end(borrower, Integer.MAX_VALUE);
+            return loans.total.get() == 0 ? null : loans;
+        });
+        return had[0];
     }
 
     static int of(Semaphore semaphore) {
-        return COUNTS.getOrDefault(SYNC.require(semaphore), 0);
+        Loans loans = LOANS.get(SYNC.require(semaphore));
+        return loans == null ? 0 : loans.total.get();
     }
 }

@@ -86,7 +86,7 @@ public final class Polls {
         return polls;
     }
 
-    /** The first instructions of the handlers that a death passes through, but for those that give back a lock. */
+    /** The first instructions of the handlers that a death passes through, once they have given back their locks. */
     public static BitSet inHandlers(Listing listing) {
         BitSet polls = new BitSet();
         for (ExceptionCatch range : listing.catches) {
@@ -95,8 +95,13 @@ public final class Polls {
                     .map(type -> CATCHING_DEATH.contains(type.asInternalName()))
                     .orElse(true);
             // A compiler's handler may cover its own first instruction, the store of the exception.
-            if (catchesDeath && listing.at(start) instanceof StoreInstruction && !unlocks(listing, start)) {
-                polls.set(listing.next(start));
+            if (catchesDeath && listing.at(start) instanceof StoreInstruction) {
+                int unlock = lastLeadingUnlock(listing, start);
+                if (unlock < 0) {
+                    polls.set(listing.next(start));
+                } else if (range.catchType().isEmpty() && listing.at(unlock) instanceof InvokeInstruction) {
+                    polls.set(listing.next(unlock));
+                }
             }
         }
         for (ExceptionCatch range : listing.catches) {
@@ -108,21 +113,22 @@ public final class Polls {
         return polls;
     }
 
-    private static boolean unlocks(Listing listing, int handler) {
+    /** Where the handler last gives back a lock before it calls anything else, or -1. */
+    private static int lastLeadingUnlock(Listing listing, int handler) {
+        int last = -1;
         for (int i = handler; i < listing.size() && !(listing.at(i) instanceof ThrowInstruction); i++) {
             if (listing.at(i) instanceof MonitorInstruction monitor) {
-                return monitor.opcode() == Opcode.MONITOREXIT;
+                return monitor.opcode() == Opcode.MONITOREXIT ? i : last;
             }
             if (listing.at(i) instanceof InvokeInstruction call) {
                 if (call.name().equalsString("unlock")) {
-                    return true;
-                }
-                if (!call.name().stringValue().endsWith("Lock")) {
-                    return false;
+                    last = i;
+                } else if (!call.name().stringValue().endsWith("Lock")) {
+                    break;
                 }
             }
         }
-        return false;
+        return last;
     }
 
     /** A {@code for} over an int with no loop or real call inside. It ends soon, and a poll would stop vectorisation. */

@@ -1,6 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.weave.code.Names;
+import java.io.IOException;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
@@ -11,6 +12,7 @@ import java.lang.classfile.instruction.NewObjectInstruction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,11 @@ final class HandlerSites {
     private static final Set<String> ACQUIRING = Names.words("""
             acquire tryAcquire lockInterruptibly tryLock readLockInterruptibly writeLockInterruptibly tryReadLock
             tryWriteLock awaitAdvanceInterruptibly pollFirst pollLast offerFirst offerLast tryTransfer""");
+
+    private static final Pattern OUTSIDE =
+            Pattern.compile("java/(io|net|nio/channels|nio/file)/.*|javax/net/.*|java/lang/Process");
+    private static final Pattern WAITING = Pattern.compile(
+            "(read|transfer|accept|connect|receive|send|select|waitFor|force|copy|startHandshake|getResponseCode).*");
 
     private record Guard(Label start, Label end, Label handler, Runnable hook) {}
 
@@ -35,6 +42,8 @@ final class HandlerSites {
             ClassEntry type = initialisedBy(site.listing.at(i));
             if (site.listing.at(i) instanceof InvokeInstruction call && isInterruptible(call)) {
                 guard(i, InterruptedException.class, () -> site.hook("woke"));
+            } else if (waitsForOutside(i)) {
+                guard(i, IOException.class, () -> site.hook("woke"));
             } else if (type != null && isAnotherSharedClass(type)) {
                 guard(i, NoClassDefFoundError.class, () -> Names.hook(site.code.ldc(type), "unusable"));
             }
@@ -76,6 +85,16 @@ final class HandlerSites {
         };
     }
 
+    /**
+     * A thread that has lost its lease meanwhile fails as if the call had thrown. The next poll would do for safety, but it
+     * may lie in a {@code finally} block.
+     */
+    private boolean waitsForOutside(int index) {
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && WAITING.matcher(call.name().stringValue()).matches()
+                && OUTSIDE.matcher(call.owner().asInternalName()).matches();
+    }
+
     void before(int index) {
         Guard guard = guards.get(index);
         if (guard != null) {
@@ -91,6 +110,9 @@ final class HandlerSites {
             site.code.labelBinding(guard.end).goto_(done).labelBinding(guard.handler);
             guard.hook.run();
             site.code.athrow().labelBinding(done);
+        }
+        if (waitsForOutside(index)) {
+            site.hook("pollLease");
         }
     }
 }

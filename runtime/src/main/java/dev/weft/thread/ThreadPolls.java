@@ -1,0 +1,120 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Death;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slow paths of woven code's <em>polls</em>, which hold a thread back while its member has no lease, and stop a dead
+ * one. They find the calling thread's segment in any runtime, since a thread may outlast its session.
+ */
+public final class ThreadPolls {
+    private ThreadPolls() {}
+
+    /** A static initialiser is never stopped; see {@link ClassInits}. */
+    private static @Nullable ThreadSegment current() {
+        Thread thread = Thread.currentThread();
+        ThreadSegment segment = ThreadSegments.of(thread);
+        return segment == null || segment.isAside() || (segment.death() != null && ClassInits.isRunning(thread))
+                ? null
+                : segment;
+    }
+
+    /** In a loop, or after a wait. */
+    public static void poll() {
+        ThreadSegment segment = current();
+        if (segment != null) {
+            holdBack(segment, segment.mustKeepOut());
+            stopIfDue(segment);
+        }
+    }
+
+    /**
+     * Before a step that may reach the outside, and after a wait for that. A dead thread whose member has its lease still
+     * has its locks, so it is not stopped here, where it may be in the middle of cleaning up.
+     */
+    public static void pollLease() {
+        ThreadSegment segment = current();
+        if (segment == null) {
+            return;
+        }
+        holdBack(segment, false);
+        Death death = segment.death();
+        if (death == null || !ThreadSegments.runs(segment)) {
+            return;
+        }
+        try (var _ = segment.loop().lock()) {
+            segment.takeBackWakingInterrupt(death); // it would close a channel
+        }
+        if (segment.hasLeaseLapsed()) {
+            stopIfDue(segment);
+        } else if (death.wasThrown()) {
+            requireMonitors(segment, death);
+        }
+    }
+
+    /** At the start of a handler, which then runs to its end if it may run at all. */
+    public static void pollInHandler() {
+        ThreadSegment segment = current();
+        if (segment == null) {
+            return;
+        }
+        holdBack(segment, false);
+        Death death = segment.death();
+        if (death != null && segment.isInside()) {
+            long now = segment.loop().nanoTime();
+            death.beginUnwinding(now);
+            if (!Death.livesOn(segment) && death.skipsHandlers(now)) {
+                throw segment.failure(death);
+            }
+            requireMonitors(segment, death);
+        }
+    }
+
+    /** Mostly the flag is up for another thread's slice. Every spinner comes here then, so this takes no lock. */
+    private static void holdBack(ThreadSegment segment, boolean keptOut) {
+        boolean counts = segment.frame() != null
+                || segment.callChain().size() > 0
+                || segment.isStarted()
+                || segment.locks().anchors().length > 0;
+        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed())) {
+            try {
+                segment.await(() -> true);
+            } catch (ThreadFailedError _) {
+                Objects.requireNonNull(segment.death()).postponeError();
+            }
+        }
+    }
+
+    private static void stopIfDue(ThreadSegment segment) {
+        Death death = segment.death();
+        if (death == null || ClassInits.isRunning(Thread.currentThread())) {
+            return;
+        }
+        long now = segment.loop().nanoTime();
+        if (death.wasThrown()) {
+            death.beginUnwinding(now);
+        }
+        if (death.mustStop(segment, now)) {
+            death.beginUnwinding(now);
+            if (Death.livesOn(segment)) {
+                death.renewGrace(now);
+            }
+            death.forgetError();
+            throw segment.failure(death);
+        }
+        requireMonitors(segment, death);
+    }
+
+    private static void requireMonitors(ThreadSegment segment, Death death) {
+        if (segment.callChain().holdsAny()
+                && !CallParts.of(segment).fencing().reclaimMonitors(segment)
+                && !Death.livesOn(segment)) {
+            throw segment.failure(death);
+        }
+    }
+}

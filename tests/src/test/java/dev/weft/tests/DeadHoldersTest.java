@@ -1,0 +1,280 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a dead thread still runs, and under which locks. */
+@OnCluster
+class DeadHoldersTest {
+    private static final Semaphore SIGNAL = new Semaphore(0);
+
+    private static <T> FutureTask<T> ordinary(Callable<T> task) {
+        FutureTask<T> future = new FutureTask<>(task);
+        Thread.ofPlatform().daemon().start(future);
+        return future;
+    }
+
+    private static void assertFails(FutureTask<?> task) {
+        assertThatThrownBy(() -> task.get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS))
+                .hasCauseInstanceOf(ThreadFailedError.class);
+    }
+
+    private static void note(String file, String word) throws IOException {
+        Files.writeString(Path.of(file), word + " ", StandardOpenOption.APPEND);
+    }
+
+    private static String scratchFile() throws IOException {
+        Path file = Files.createTempFile("dead-holders", ".txt");
+        file.toFile().deleteOnExit();
+        return file.toString();
+    }
+
+    /** history/01: the handlers are on a node and in a client, and the wait is further in. The rival holds for 2 s. */
+    @Test
+    void aDeadWaitersHandlersNeverRunInsideAnotherThreadsHold() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box dock = boxes.get(0);
+        Box truck = boxes.get(1);
+        Box victim = boxes.get(2);
+        Box beside = Box.beside(dock);
+        String file = scratchFile();
+        Box.Code<Long> waits = () -> {
+            try {
+                return victim.call(() -> dock.awaitCount(dock.add(1) + 100));
+            } finally {
+                note(file, "runtime's");
+            }
+        };
+        FutureTask<Long> onNode = ordinary(() -> truck.call(() -> {
+            synchronized (dock) {
+                return waits.run();
+            }
+        }));
+        FutureTask<Long> onOwner = ordinary(() -> dock.locked(() -> beside.call(waits)));
+        FutureTask<Long> inClient = ordinary(() -> {
+            synchronized (dock) {
+                try {
+                    return victim.call(() -> dock.awaitCount(dock.add(1) + 100));
+                } finally {
+                    note(file, "client's");
+                }
+            }
+        });
+        dock.awaitCount(3);
+        String node = victim.node();
+        synchronized (dock) {
+            note(file, "in");
+            Faults.kill(node);
+            assertFails(onNode);
+            assertFails(onOwner);
+            Thread.sleep(2_000);
+            note(file, "out");
+        }
+        assertFails(inClient);
+        assertThat(Files.readString(Path.of(file))).startsWith("in out ").contains("client's");
+        assertThat(retrying(dock::count)).isEqualTo(3);
+    }
+
+    /** history/01: with the monitor free, they run. */
+    @Test
+    void aDeadWaitersHandlersRunOnceItHasTheMonitorAgain() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box dock = boxes.get(0);
+        Box victim = boxes.get(2);
+        String file = scratchFile();
+        FutureTask<Long> waiter = ordinary(() -> boxes.get(1).call(new BlockOn(dock, victim, file)));
+        dock.awaitCount(1);
+        Faults.kill(victim.node());
+        assertFails(waiter);
+        while (Files.readString(Path.of(file)).length() < "entered ran ".length()) {
+            Thread.sleep(10);
+        }
+        assertThat(retrying(dock::count)).isOne();
+    }
+
+    private record BlockOn(Box dock, Box through, String file) implements Box.Code<Long> {
+        @Override
+        public Long run() throws Exception {
+            synchronized (dock) {
+                note(file, "entered");
+                try {
+                    return through.call(() -> dock.awaitCount(dock.add(1) + 100));
+                } finally {
+                    note(file, "ran");
+                }
+            }
+        }
+    }
+
+    /** clients/06 */
+    @Test
+    void anOrdinaryThreadRunsItsHandlersHoweverLateItNoticesAndHoweverLongTheyTake() throws Exception {
+        Box lock = Box.fresh();
+        Box other = Box.fresh();
+        String node = lock.node();
+        List<String> steps = new CopyOnWriteArrayList<>();
+        try (ServerSocket database = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            FutureTask<Long> request = ordinary(() -> {
+                synchronized (lock) {
+                    try (Socket query = new Socket(database.getInetAddress(), database.getLocalPort())) {
+                        return other.add(query.getInputStream().read());
+                    } catch (Throwable e) {
+                        for (String step : List.of("roll", "back")) {
+                            Thread.sleep(300);
+                            steps.add(step);
+                        }
+                        throw e;
+                    } finally {
+                        steps.add("finally");
+                    }
+                }
+            });
+            try (Socket asked = database.accept()) {
+                Faults.kill(node);
+                retrying(() -> lock.node());
+                Thread.sleep(500);
+                asked.getOutputStream().write(1);
+                assertFails(request);
+            }
+        }
+        assertThat(steps).containsExactly("roll", "back", "finally");
+    }
+
+    /** clients/07, history/08 */
+    @Test
+    void aDeathClosesNoChannel() throws Exception {
+        Box lock = Box.fresh();
+        String node = lock.node();
+        try (FileChannel audit = FileChannel.open(Path.of(scratchFile()), StandardOpenOption.WRITE)) {
+            CountDownLatch inside = new CountDownLatch(1);
+            AtomicBoolean over = new AtomicBoolean();
+            FutureTask<Boolean> writer = ordinary(() -> {
+                synchronized (lock) {
+                    inside.countDown();
+                    while (!over.get()) {
+                        audit.write(ByteBuffer.allocate(1 << 20), 0);
+                        audit.write(ByteBuffer.allocate(1), 0);
+                    }
+                    return true;
+                }
+            });
+            inside.await();
+            Faults.kill(node);
+            assertFails(writer);
+            assertThat(audit.isOpen()).isTrue();
+        }
+    }
+
+    /** history/02: the holder's node has no lease when its socket answers. */
+    @Test
+    void aHolderThatComesBackFromASocketWithoutALeaseBeginsNothing() throws Exception {
+        Box lock = Box.fresh();
+        String file = scratchFile();
+        try (ServerSocket database = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            int port = database.getLocalPort();
+            FutureTask<Boolean> holder = ordinary(() -> lock.locked(() -> {
+                try (Socket query = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                    note(file, "read " + query.getInputStream().read());
+                    return true;
+                }
+            }));
+            try (Socket asked = database.accept()) {
+                List<String> controllers = List.of("controller-1", "controller-2", "controller-3");
+                controllers.forEach(Faults::pause);
+                try {
+                    Thread.sleep(3_100);
+                    asked.getOutputStream().write(1);
+                    assertFails(holder);
+                } finally {
+                    controllers.forEach(Faults::resume);
+                }
+            }
+        }
+        assertThat(Files.readString(Path.of(file))).isEmpty();
+    }
+
+    @Shared
+    static class Pool {
+
+        private final Semaphore permits = new Semaphore(2);
+        private int calls;
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        /** Another frame gives each permit back. */
+        void borrowAndStay(Box through, Box arrived) throws Exception {
+            SIGNAL.release();
+            SIGNAL.acquire();
+            for (int i = 0; i < 5; i++) {
+                permits.acquire();
+                calls++;
+                through.call(() -> giveBack());
+            }
+            through.call(() -> arrived.awaitCount(arrived.add(1) + 1));
+        }
+
+        int giveBack() {
+            permits.release();
+            return calls;
+        }
+
+        List<Integer> free() {
+            return List.of(permits.availablePermits(), SIGNAL.availablePermits());
+        }
+    }
+
+    /** threads/01 */
+    @Test
+    void aPermitThatAnotherFrameHasReleasedIsNotGivenBackAgain() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Box arrived = boxes.get(0);
+        Box through = boxes.get(1);
+        String node = arrived.node();
+        Pool pool = Stream.generate(() -> Weft.get(Pool.class, UUID.randomUUID().toString()))
+                .filter(found -> found.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+        LogicalThread<Boolean> thread = Weft.start(() -> {
+            pool.borrowAndStay(through, arrived);
+            return true;
+        });
+        arrived.awaitCount(1);
+        Faults.kill(through.node());
+        assertThatThrownBy(() -> thread.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        for (int i = 0; i < 10; i++, Thread.sleep(100)) {
+            assertThat(retrying(pool::free)).containsExactly(2, 0);
+        }
+    }
+}

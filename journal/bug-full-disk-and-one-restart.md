@@ -10,4 +10,7 @@ Find `storage/02`. A model's test found it.
 
 **Test.** `DisksTest.aDiskThatHangsIsNamedAndStopsNoShardWhenTheVotersChange`.
 
+**The first fix failed the find's script.** The other node had already been dropped when the disk was found out. The primary on the bad disk handed over to a voter that could not save alone, got the
+shard back, and kept it. It now stays until a newcomer has made a quorum without it, and nobody waits for its disk meanwhile. `twoSoundDisksOfThreeAreEnoughInAnyOrder` tries the orders.
+
 **Cost.** A node whose disk recovers gets its copies afresh. A disk that hangs just as the voters change holds saves up for those ten seconds, so calls fail meanwhile.

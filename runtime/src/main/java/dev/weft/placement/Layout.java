@@ -69,7 +69,7 @@ public final class Layout implements ShardMap {
     }
 
     /** How many of those nodes can store a write. */
-    int sound(IntList ids) {
+    public int sound(IntList ids) {
         int sound = 0;
         for (int i = 0; i < ids.size(); i++) {
             sound += nodes[ids.getInt(i)].sound() ? 1 : 0;

@@ -138,12 +138,13 @@ final class Planner {
     private void repair(int shard) {
         Entry entry = entries[shard];
         IntList voters = entry.voters();
-        // A primary cannot leave the voters, so one whose disk has failed hands over first.
+        // A primary cannot leave the voters, so one whose disk has failed stays until others can save without it.
         IntList sound = those(voters, node -> node.sound() || node.id() == entry.primary());
-        if (!nodes.get(entry.primary()).sound() && entry.serving() && handOver(shard)) {
+        boolean canSave = those(sound, Node::sound).size() >= Entry.quorum(voters.size());
+        if (canSave && !nodes.get(entry.primary()).sound() && entry.serving() && handOver(shard)) {
             return;
         }
-        if (sound.size() < Entry.quorum(voters.size())) {
+        if (!canSave) {
             add(shard, sound, 0, Integer.MAX_VALUE);
         } else if (!entry.serving()) {
             return;

@@ -9,6 +9,7 @@ import dev.weft.placement.Report;
 import dev.weft.placement.Report.Kind;
 import dev.weft.store.table.Change;
 import dev.weft.wire.In;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -415,11 +416,16 @@ final class Leader implements Flusher.Copies {
             stamp = Math.min(stamp, quorumStamp(entry.target(), targetIsApart));
         }
         for (int i = 0; i < feeds.size(); i++) {
-            if (feeds.get(i).owesLineup()) {
+            if (feeds.get(i).owesLineup() && isSound(feeds.get(i).node)) {
                 stamp = Math.min(stamp, feeds.get(i).acked());
             }
         }
-        return ownLineupsOwed > 0 ? Math.min(stamp, replica.durable()) : stamp;
+        return ownLineupsOwed > 0 && isSound(self) ? Math.min(stamp, replica.durable()) : stamp;
+    }
+
+    /** A node whose disk has failed is waited for no more than one that is gone. */
+    private boolean isSound(int node) {
+        return layout.node(node).sound();
     }
 
     void announceSaved() {
@@ -482,6 +488,9 @@ final class Leader implements Flusher.Copies {
     /** All of the target must keep up, not just its quorum, as saves will wait for each to store the new lineup. */
     private boolean moveReady() {
         IntList needed = entry.target().isEmpty() ? IntList.of(entry.successor()) : entry.target();
+        if (!isSound(self) && layout.sound(needed) >= 2) {
+            needed = IntImmutableList.toList(needed.intStream().filter(node -> node != self));
+        }
         boolean early = site.loop.nanoTime() - moveProgressNanos < paceNanos;
         if (early || !needed.intStream().allMatch(this::caughtUp)) {
             return false;

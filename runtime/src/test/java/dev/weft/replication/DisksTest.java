@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines that are lost, disks that fail, and what an operator then does. */
 class DisksTest {
@@ -85,6 +87,30 @@ class DisksTest {
 
         cluster.time.run(200_000 * MILLI);
         cluster.settleAndCheck();
+    }
+
+    /** Shows storage/02, wherever in the other node's absence the disk is found out. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000, 9_000, 9_900, 10_100, 11_000, 15_000})
+    void twoSoundDisksOfThreeAreEnoughInAnyOrder(int crashAfterMillis) {
+        for (int awayMillis : new int[] {100, 2_000, 15_000}) {
+            start(3, 3, 6);
+            cluster.writing = false;
+            cluster.time.run(1_000 * MILLI);
+            FakeNode stalled = cluster.nodes.get(2);
+            stalled.stallDisk(500_000 * MILLI);
+            // Only one shard lacks anything on that disk, so the others can change their voters.
+            FakeNode primary = cluster.primary(0);
+            primary.run(() -> cluster.ledgers.getFirst().write(primary, Ref.of("T", "busy"), new byte[1]));
+            cluster.time.run(crashAfterMillis * MILLI);
+            cluster.crash(0, MILLI);
+            cluster.time.run(awayMillis * MILLI);
+            cluster.restartTheDead();
+            cluster.time.run(30_000 * MILLI);
+            cluster.writing = true;
+            cluster.time.run(200 * MILLI);
+            checkContents();
+        }
     }
 
     /** Shows storage/07. */

@@ -65,13 +65,15 @@ final class Peeks {
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
         if (operation == null
                 || reads == null
-                || (reads.transients() && type.callbacks.hasOnLoad())
+                || (type.callbacks.hasOnLoad()
+                        && (reads.transients() || !(rather || Reads.isKeyMethod(operation.member()))))
                 || (!rather && (state.length >= LARGE_BYTES || type.hasTransients()))) {
             return null;
         }
         Identity identity = new Identity(type, ref);
         Object copy = type.blank(identity);
         identity.bind(copy);
+        identity.markScratch();
         Silence reading = new Silence();
         try {
             ScopedValue.where(SILENCE, reading)

@@ -48,6 +48,9 @@ public final class Identity {
     /** Null unless a method that still runs in it has deleted its object: its state just then. */
     private byte @Nullable [] deletedAs;
 
+    /** Whether the body is a copy that one thread has read to look at, and never the live one. */
+    private boolean isScratch;
+
     /** Whether its load has given defaults to fields that the state lacked. */
     private boolean hasAddedFields;
 
@@ -131,6 +134,14 @@ public final class Identity {
 
     public void setDeletedAs(byte[] state) {
         deletedAs = state;
+    }
+
+    public boolean isScratch() {
+        return isScratch;
+    }
+
+    public void markScratch() {
+        isScratch = true;
     }
 
     public boolean hasAddedFields() {

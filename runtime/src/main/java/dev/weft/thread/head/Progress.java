@@ -134,9 +134,9 @@ public final class Progress {
         return activity == Activity.REPORTED || running >= (isInApplication() ? LEAST_WORK_NANOS : LONG_WAIT_NANOS);
     }
 
-    /** Whether it has been in the runtime for longer than a healthy save or a turn takes. */
+    /** Whether it has been in the runtime for so long that it makes no progress itself. */
     public boolean waitsLong(long now) {
-        return activity == Activity.RUNTIME && now - sinceNanos > MOST_FOR_A_WAIT_NANOS;
+        return activity == Activity.RUNTIME && now - sinceNanos > LONG_WAIT_NANOS;
     }
 
     /** The head waits for an owner, a lease or room to write. */

@@ -81,14 +81,26 @@ public final class Dispatch {
     }
 
     private @Nullable Object result(Ref target, Operation operation, byte[] reply) throws Throwable {
-        if (Messages.isThrown(reply)) {
-            throw messages.thrownBy(operation, reply);
-        }
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
                     + ". Run the same version of the class on both sides.");
         }
-        return messages.value(reply);
+        Throwable thrown;
+        try {
+            if (!Messages.isThrown(reply)) {
+                return messages.value(reply);
+            }
+            thrown = messages.thrownBy(operation, reply);
+        } catch (RefusedError unreadable) {
+            // A refusal would say that the method's writes have been undone, and the owner has released them.
+            throw operation.isSynchronized
+                    ? new IllegalStateException(
+                            operation.name + " has run on " + target
+                                    + ", and its writes stay, but this process cannot read its outcome: " + unreadable,
+                            unreadable)
+                    : unreadable;
+        }
+        throw thrown;
     }
 
     /** Comes before the operation runs in the calling thread's frame. */

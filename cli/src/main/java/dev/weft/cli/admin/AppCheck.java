@@ -10,6 +10,7 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.values.object.EvolvedCodec;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.util.Arrays;
@@ -94,7 +95,7 @@ final class AppCheck {
         }
         for (Application old : before) {
             try {
-                old.load(ref, resaved, _ -> {});
+                EvolvedCodec.keepingFields(() -> old.load(ref, resaved, _ -> {}));
             } catch (RefusedError | RuntimeException | LinkageError e) {
                 throw new UserError(
                         "nothing was changed, because the running code could not read " + ref + " once the new code"

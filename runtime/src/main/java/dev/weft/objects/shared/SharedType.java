@@ -95,9 +95,10 @@ public final class SharedType {
         for (Class<?> next = type; SharedObject.class.isAssignableFrom(next); next = next.getSuperclass()) {
             line.add(next);
         }
-        for (Class<?> owner : List.copyOf(line)) {
-            addInterfaces(owner, line);
-        }
+        Set<Class<?>> interfaces = new LinkedHashSet<>();
+        List.copyOf(line).reversed().forEach(owner -> addInterfaces(owner, interfaces));
+        // Whatever overrides a method comes before it.
+        line.addAll(List.copyOf(interfaces).reversed());
         line.forEach(this::addMembers);
         mayReachItself =
                 byKey.values().stream().anyMatch(operation -> !operation.isMethod() && !isFlat(operation.fieldType()));
@@ -143,10 +144,12 @@ public final class SharedType {
                 : type.isPrimitive() || Immutables.isJdkValue(type.getName());
     }
 
-    private static void addInterfaces(Class<?> type, Set<Class<?>> line) {
+    /** Adds each after those that it extends. */
+    private static void addInterfaces(Class<?> type, Set<Class<?>> interfaces) {
         for (Class<?> parent : type.getInterfaces()) {
-            if (!parent.getName().startsWith("java.") && line.add(parent)) {
-                addInterfaces(parent, line);
+            if (!parent.getName().startsWith("java.") && !interfaces.contains(parent)) {
+                addInterfaces(parent, interfaces);
+                interfaces.add(parent);
             }
         }
     }
@@ -154,7 +157,9 @@ public final class SharedType {
     private void addMembers(Class<?> owner) {
         String internal = owner.getName().replace('.', '/');
         for (Method method : owner.getDeclaredMethods()) {
-            if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0 && !method.isBridge()) {
+            // A bridge overrides too: a caller whose class lacks it must reach it, and not the method that it
+            // overrides.
+            if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0) {
                 String signature = method.getName()
                         + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                                 .descriptorString();

@@ -5,15 +5,21 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the bytes say of a type, so that they can be read after the class has changed or gone.
  *
  * @param origin what tells apart classes whose names the compiler chose: anonymous classes and lambdas
- * @param base the JDK class that this one extends, if that has a codec of its own; otherwise empty
+ * @param base the JDK class that this one extends, if that has a codec of its own; then, if it has generic superclasses,
+ *     {@code <} and a hash of their type arguments
  * @param fields in order of name, so that reordering them in the source changes nothing
  */
 public record TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields) {
+    /** How many words a lambda's origin had in 0.2.0. */
+    public static final int FIRST_LAMBDA_WORDS = 12;
+
     private static final int CARRIED = 0x80;
 
     /** How a type's values are written. The ordinals are part of the stored format. */
@@ -86,6 +92,29 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
             }
         }
         return out.toBytes();
+    }
+
+    /** A {@link #base}, given the text of the generic superclasses. */
+    public static String baseOf(String jdkClass, String superclasses) {
+        return superclasses.isEmpty() ? jdkClass : jdkClass + "<" + Integer.toHexString(superclasses.hashCode());
+    }
+
+    /** The first part of {@link #base}. */
+    public String jdkBase() {
+        return base.split("<", -1)[0];
+    }
+
+    /** False also if either does not say, as no layout of 0.2.0 does. */
+    public boolean hasOtherTypeArguments(TypeLayout other) {
+        return base.contains("<") && other.base.contains("<") && !base.equals(other.base);
+    }
+
+    /** Without the type arguments, and the last words of a lambda's origin, which 0.2.0 did not write. */
+    public TypeLayout asFirstWritten() {
+        String first = form == Form.LAMBDA
+                ? Stream.of(origin.split("\n", -1)).limit(FIRST_LAMBDA_WORDS).collect(Collectors.joining("\n"))
+                : origin;
+        return new TypeLayout(form, name, first, jdkBase(), fields);
     }
 
     public TypeLayout withFields(Collection<FieldEntry> entries) {

@@ -85,10 +85,21 @@ public final class GraphCodec {
     }
 
     EncodedValue encode(@Nullable Object value, GraphWriter.Hashes hashes) {
-        Out out = new Out();
         GraphNumbering numbering = new GraphNumbering();
+        return encode(value, hashes, newWriter(numbering, null), numbering);
+    }
+
+    /** Bytes that are the same in every release, since saved states have their hash. */
+    public EncodedValue encodeForStoredHash(Object value) {
+        GraphNumbering numbering = new GraphNumbering();
+        return encode(value, GraphWriter.Hashes.NONE, newWriter(numbering, null).withFirstLayouts(), numbering);
+    }
+
+    private static EncodedValue encode(
+            @Nullable Object value, GraphWriter.Hashes hashes, GraphWriter writer, GraphNumbering numbering) {
+        Out out = new Out();
         try {
-            newWriter(numbering, null).writeAlone(out, value, hashes);
+            writer.writeAlone(out, value, hashes);
             return new EncodedValue(out.toBytes(), numbering.table().objects());
         } catch (RefusedError | ConcurrentModificationException e) {
             return new EncodedValue(null, numbering.table().objects());

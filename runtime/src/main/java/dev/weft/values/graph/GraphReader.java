@@ -9,6 +9,9 @@ import dev.weft.values.format.Tag;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;
+import dev.weft.values.object.EvolvedCodec;
+import dev.weft.values.object.SavedData;
+import dev.weft.values.object.StaleTables;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.OpaqueValue;
@@ -19,9 +22,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +77,10 @@ final class GraphReader implements Settling.Graph {
     private @Nullable Object live;
     private @Nullable Object tried;
     private boolean hasAddedFields;
+
+    /** The classes that are not as they were written. Null while nothing in the graph may have {@link StaleTables}. */
+    private @Nullable Set<Class<?>> changed;
+
     private @Nullable Reuse reuse;
 
     /** The objects that today's classes can reach. Worked out only if a removed field holds an object. */
@@ -103,6 +112,7 @@ final class GraphReader implements Settling.Graph {
         unsettled = null;
         waiting = null;
         hasAddedFields = false;
+        changed = null;
         reading = Reading.CALL;
         carried = null;
         body = null;
@@ -131,7 +141,29 @@ final class GraphReader implements Settling.Graph {
         if (unsettled != null) {
             new Settling(this, unsettled, 0).run();
         }
+        if (changed != null && live == null && (reading == Reading.LOAD || reading == Reading.CALL)) {
+            checkTables(changed);
+        }
         return roots;
+    }
+
+    /** A lookup may leave a view or a hash in a saved field, so that is undone. */
+    private void checkTables(Set<Class<?>> classes) {
+        List<Object> tables = objects.stream()
+                .filter(value ->
+                        classes.isEmpty() ? StaleTables.mayKeepOrder(value) : StaleTables.isTable(value.getClass()))
+                .toList();
+        if (tables.isEmpty()) {
+            return;
+        }
+        SavedData saved = new SavedData(changeable(0));
+        for (Object table : tables) {
+            ValueException broken = StaleTables.maybeBroken(table, classes);
+            if (broken != null) {
+                throw refusal(broken, root);
+            }
+        }
+        saved.restore((_, _) -> false);
     }
 
     /** Reads into a scratch copy of a live body. Without {@code inUse}, what is read is only there to be looked at. */
@@ -281,6 +313,12 @@ final class GraphReader implements Settling.Graph {
         node.setNeedsInitialisers(reading != Reading.BARE
                 && (live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED)))));
         hasAddedFields |= !codec.addedFields().isEmpty();
+        if (codec instanceof EvolvedCodec || StaleTables.mayKeepOrder(value)) {
+            changed = changed == null ? new HashSet<>() : changed;
+            if (codec instanceof EvolvedCodec) {
+                changed.add(value.getClass());
+            }
+        }
         node.number = number;
         node.lowest = number;
         if (!codec.is(TypeCodec.IMMUTABLE)) {

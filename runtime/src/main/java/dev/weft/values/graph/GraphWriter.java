@@ -84,6 +84,7 @@ final class GraphWriter implements WriteContext {
     private @Nullable List<Object> carried;
     private @Nullable KeyCheck keys;
     private @Nullable List<ObjectCodec> untried;
+    private boolean firstLayouts;
 
     GraphWriter(
             GraphCodec graphs,
@@ -358,10 +359,17 @@ final class GraphWriter implements WriteContext {
         }
     }
 
+    /** See {@link GraphCodec#encodeForStoredHash}. */
+    GraphWriter withFirstLayouts() {
+        firstLayouts = true;
+        return this;
+    }
+
     private void open(Object value, TypeCodec codec) {
         int type = numbering.numberOfType(codec);
         if (type < 0) {
-            out.u8(Tag.NEW_TYPE).bytes(codec.descriptor());
+            out.u8(Tag.NEW_TYPE)
+                    .bytes(firstLayouts ? codec.layout().asFirstWritten().toBytes() : codec.descriptor());
         } else {
             out.varint((long) Tag.FIRST_TYPE + type);
         }

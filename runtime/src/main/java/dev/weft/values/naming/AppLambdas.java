@@ -2,6 +2,7 @@ package dev.weft.values.naming;
 
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.Jumps;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Fields;
@@ -21,6 +22,7 @@ import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,11 +40,24 @@ import org.jspecify.annotations.Nullable;
  * signature, before and after, and no two captured values could have swapped places.
  */
 public final class AppLambdas {
-    private static final int WORDS = 12;
+    private static final int WORDS = 14;
 
     private AppLambdas() {}
 
-    /** The words of a layout's origin, in this order. */
+    /** A body's fingerprint, and a hash of its {@link Jumps}, which is zero if it is unknown. */
+    private record Code(long fingerprint, long jumps) {
+        static final Code NONE = new Code(0, 0);
+
+        boolean matches(Code today) {
+            return fingerprint == today.fingerprint && (jumps == 0 || jumps == today.jumps);
+        }
+    }
+
+    /**
+     * The words of a layout's origin.
+     *
+     * @param twins how many of the class's bodies have this code
+     */
     private record LambdaSite(
             String factory,
             String method,
@@ -54,12 +69,13 @@ public final class AppLambdas {
             String bodyOwner,
             String bodyName,
             String bodyType,
-            long fingerprint,
-            boolean unmistakable) {
+            Code code,
+            boolean unmistakable,
+            int twins) {
 
         static LambdaSite parse(String origin) {
             String[] w = origin.split("\n", -1);
-            if (w.length != WORDS) {
+            if (w.length != WORDS && w.length != TypeLayout.FIRST_LAMBDA_WORDS) {
                 throw new IllegalArgumentException("malformed input: a lambda of " + w.length + " words");
             }
             return new LambdaSite(
@@ -73,8 +89,9 @@ public final class AppLambdas {
                     w[7],
                     w[8],
                     w[9],
-                    Long.parseLong(w[10]),
-                    Boolean.parseBoolean(w[11]));
+                    new Code(Long.parseLong(w[10]), w.length == WORDS ? Long.parseLong(w[12]) : 0),
+                    Boolean.parseBoolean(w[11]),
+                    w.length == WORDS ? Integer.parseInt(w[13]) : 1);
         }
 
         String origin() {
@@ -90,8 +107,10 @@ public final class AppLambdas {
                     bodyOwner,
                     bodyName,
                     bodyType,
-                    Long.toString(fingerprint),
-                    Boolean.toString(unmistakable));
+                    Long.toString(code.fingerprint),
+                    Boolean.toString(unmistakable),
+                    Long.toString(code.jumps),
+                    Integer.toString(twins));
         }
     }
 
@@ -118,7 +137,8 @@ public final class AppLambdas {
                 .sorted()
                 .collect(Collectors.joining(" "));
         String name = lambda.getImplMethodName();
-        Map<String, Long> bodies = bodies(host, name, lambda.getImplMethodSignature());
+        Map<String, Code> bodies = bodies(host, name, lambda.getImplMethodSignature());
+        Code code = bodies.getOrDefault(name, Code.NONE);
         LambdaSite site = new LambdaSite(
                 MethodType.methodType(face, captured).descriptorString(),
                 method,
@@ -130,10 +150,11 @@ public final class AppLambdas {
                 lambda.getImplClass().replace('/', '.'),
                 name,
                 lambda.getImplMethodSignature(),
-                bodies.getOrDefault(name, 0L),
+                code,
                 siblings(bodies, name).size() == 1
                         && !NumberedClass.hasLookalike(host)
-                        && Set.copyOf(captured).size() == captured.size());
+                        && Set.copyOf(captured).size() == captured.size(),
+                Collections.frequency(bodies.values(), code));
         return new TypeLayout(TypeLayout.Form.LAMBDA, host.getName(), site.origin(), "", List.of());
     }
 
@@ -149,16 +170,20 @@ public final class AppLambdas {
         }
     }
 
-    /** The fingerprints of the host's lambda bodies of that signature; none for a method reference. */
-    private static Map<String, Long> bodies(Class<?> host, String name, String signature) {
-        Map<String, Long> bodies = new TreeMap<>();
+    /** The code of the host's lambda bodies of that signature; none for a method reference. */
+    private static Map<String, Code> bodies(Class<?> host, String name, String signature) {
+        Map<String, Code> bodies = new TreeMap<>();
         ClassModel model = name.startsWith(Fingerprints.LAMBDA_PREFIX) ? ClassFiles.maybeOf(host) : null;
         if (model != null) {
             for (MethodModel method : model.methods()) {
                 String candidate = method.methodName().stringValue();
                 if (candidate.startsWith(Fingerprints.LAMBDA_PREFIX)
                         && method.methodType().equalsString(signature)) {
-                    bodies.put(candidate, Fingerprints.of(ClassFiles.code(method), model));
+                    bodies.put(
+                            candidate,
+                            new Code(
+                                    Fingerprints.of(ClassFiles.code(method), model),
+                                    Fingerprints.hash(Jumps.of(method, host.getClassLoader()))));
                 }
             }
         }
@@ -166,7 +191,7 @@ public final class AppLambdas {
     }
 
     /** The bodies that were written in the same method as this one. */
-    private static List<String> siblings(Map<String, Long> bodies, String name) {
+    private static List<String> siblings(Map<String, Code> bodies, String name) {
         String method = name.substring(0, name.indexOf('$', Fingerprints.LAMBDA_PREFIX.length()) + 1);
         return bodies.keySet().stream()
                 .filter(other -> other.startsWith(method))
@@ -174,16 +199,20 @@ public final class AppLambdas {
     }
 
     private static String bodyName(Class<?> host, LambdaSite site) {
-        Map<String, Long> bodies = bodies(host, site.bodyName, site.bodyType);
-        if (site.fingerprint == bodies.getOrDefault(site.bodyName, 0L)) {
+        Map<String, Code> bodies = bodies(host, site.bodyName, site.bodyType);
+        if (site.code.matches(bodies.getOrDefault(site.bodyName, Code.NONE))) {
             return site.bodyName;
         }
-        for (var body : bodies.entrySet()) {
-            if (body.getValue() == site.fingerprint) {
-                return body.getKey();
-            }
-        }
+        List<String> same = bodies.keySet().stream()
+                .filter(name -> site.code.matches(bodies.getOrDefault(name, Code.NONE)))
+                .toList();
         List<String> siblings = siblings(bodies, site.bodyName);
+        List<String> near = same.stream().filter(siblings::contains).toList();
+        // If fewer have this code than had it, one that is found elsewhere is not this lambda, moved.
+        List<String> found = near.isEmpty() && same.size() >= site.twins ? same : near;
+        if (found.stream().map(bodies::get).distinct().count() == 1) {
+            return found.getFirst();
+        }
         if (site.unmistakable && siblings.size() == 1 && !NumberedClass.hasLookalike(host)) {
             return siblings.getFirst();
         }
@@ -192,7 +221,7 @@ public final class AppLambdas {
 
     /** Whether the two layouts are of lambdas with the same code. */
     public static boolean haveSameCode(TypeLayout one, TypeLayout other) {
-        return LambdaSite.parse(one.origin()).fingerprint == LambdaSite.parse(other.origin()).fingerprint;
+        return LambdaSite.parse(one.origin()).code.matches(LambdaSite.parse(other.origin()).code);
     }
 
     public static Class<?> link(TypeLayout saved, AppClasses classes) {

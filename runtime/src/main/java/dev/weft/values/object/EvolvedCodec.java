@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class EvolvedCodec extends TypeCodec {
+    private static final ScopedValue<Boolean> KEEPING = ScopedValue.newInstance();
+
     private final ObjectCodec today;
     private final List<FieldEntry> saved;
     private final List<FieldEntry> savedReferences;
@@ -51,8 +54,10 @@ public final class EvolvedCodec extends TypeCodec {
     private final List<Step> steps = new ArrayList<>();
     private final Set<Field> addedFields = new HashSet<>();
 
-    /** For a saved field, the added field that may be the same one under a new name. */
-    private final Map<String, String> lookalikes = new HashMap<>();
+    private final boolean hasOtherTypeArguments;
+
+    /** For a saved field, the added fields that may be the same one under a new name. */
+    private final Map<String, List<String>> lookalikes = new TreeMap<>();
 
     private EvolvedCodec(TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written) {
         super(
@@ -60,6 +65,7 @@ public final class EvolvedCodec extends TypeCodec {
                 REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES));
         this.today = today;
         this.saved = savedLayout.fields();
+        this.hasOtherTypeArguments = savedLayout.hasOtherTypeArguments(today.layout());
         this.savedReferences = referencesIn(saved);
         Map<String, FieldEntry> added = byName(today.layout());
         for (FieldEntry field : saved) {
@@ -73,11 +79,13 @@ public final class EvolvedCodec extends TypeCodec {
         for (FieldEntry field : saved) {
             for (FieldEntry other : added.values()) {
                 if (carried.contains(field.name()) && !field.carried() && mayHaveBeen(other, field)) {
-                    lookalikes.put(field.name(), other.name());
+                    lookalikes
+                            .computeIfAbsent(field.name(), _ -> new ArrayList<>())
+                            .add(other.name());
                 }
             }
         }
-        steps.add(new Check());
+        steps.add(new Check(this::checkParts));
         ConstructorAnalysis constructors = new ConstructorAnalysis(today.type());
         // In the order of the source, since one initialiser may use another's field.
         for (Field field : Fields.of(today.type())) {
@@ -90,6 +98,9 @@ public final class EvolvedCodec extends TypeCodec {
                             .ifPresent(steps::add);
                 }
             }
+        }
+        if (!lookalikes.isEmpty()) {
+            steps.add(new Check(this::checkLookalikes));
         }
     }
 
@@ -108,7 +119,7 @@ public final class EvolvedCodec extends TypeCodec {
     /** The codec that reads this layout into today's class. */
     public static TypeCodec reading(TypeLayout saved, ObjectCodec today) {
         TypeLayout now = today.layout();
-        if (!saved.base().equals(now.base())) {
+        if (!saved.jdkBase().equals(now.jdkBase())) {
             throw new ValueException(
                     now.name() + " has another JDK superclass than when it was written. Put the old one back");
         }
@@ -121,7 +132,7 @@ public final class EvolvedCodec extends TypeCodec {
                             + " now belongs to a class that differs. Put the anonymous classes back as they were, and use"
                             + " named classes in state");
         }
-        if (sameFields) {
+        if (sameFields && !saved.hasOtherTypeArguments(now)) {
             return today;
         }
         SortedMap<String, FieldEntry> written = byName(now);
@@ -130,9 +141,17 @@ public final class EvolvedCodec extends TypeCodec {
             if (!dropped.contains(field.name())) {
                 written.putIfAbsent(
                         field.name(), new FieldEntry(field.name(), field.primitive(), field.typeHash(), true));
+            } else if (KEEPING.isBound() && !field.carried() && !written.containsKey(field.name())) {
+                throw new ValueException(now.name() + " declares " + field.name()
+                        + " transient or static, and so would drop its saved value");
             }
         }
         return new EvolvedCodec(saved, today, written);
+    }
+
+    /** Runs a load that refuses to drop a saved field. Each layout is judged once, so its codecs must be used for nothing else. */
+    public static void keepingFields(Runnable load) {
+        ScopedValue.where(KEEPING, true).run(load);
     }
 
     private static Set<String> declaredNames(Class<?> type) {
@@ -181,10 +200,9 @@ public final class EvolvedCodec extends TypeCodec {
                                 ? Conversions.convert(value, slot.field())
                                 : Loggers.fitting(slot.field().getType(), value));
             } else if (carried.contains(field.name())) {
-                if (lookalikes.containsKey(field.name())
-                        && value != null
-                        && (isReference || Primitive.bits(value) != 0)) {
-                    throw renamed(field.name());
+                List<String> others = lookalikes.get(field.name());
+                if (others != null && value != null && (isReference || Primitive.bits(value) != 0)) {
+                    throw renamed(field.name(), others.getLast());
                 }
                 extra.put(field.name(), value);
             }
@@ -196,14 +214,34 @@ public final class EvolvedCodec extends TypeCodec {
         today.fillRest(node, part, reader);
     }
 
-    private ValueException renamed(String old) {
-        return new ValueException(layout().name() + " has lost the field " + old + " and gained " + lookalikes.get(old)
+    private ValueException renamed(String old, String added) {
+        return new ValueException(layout().name() + " has lost the field " + old + " and gained " + added
                 + " of the same type, which looks like a rename and would hide the saved value. Use the name " + old
                 + " again; or, if its data is not wanted, declare " + old + " as a transient field");
     }
 
     /** What needs the object's parts to be complete. */
-    private final class Check implements Step {
+    private void checkParts(Object value) {
+        if (!carried.isEmpty()) {
+            today.carried().loosen(value);
+        }
+        retyped.forEach(slot -> ContentsCheck.ofField(value, slot));
+        if (hasOtherTypeArguments) {
+            ContentsCheck.ofInherited(value);
+        }
+    }
+
+    /** The lost fields held null or zero. A rename is harmless only if their lookalikes start so too. */
+    private void checkLookalikes(Object value) {
+        lookalikes.forEach((old, others) -> others.forEach(name -> {
+            FieldSlot slot = Objects.requireNonNull(today.slots().get(name));
+            if (slot.isReference() ? slot.get(value) != null : slot.bits(value) != 0) {
+                throw renamed(old, name);
+            }
+        }));
+    }
+
+    private record Check(Consumer<Object> code) implements Step {
         @Override
         public Kind kind() {
             return Kind.CHECK;
@@ -216,12 +254,7 @@ public final class EvolvedCodec extends TypeCodec {
 
         @Override
         public void run(GraphNode node) {
-            if (!carried.isEmpty()) {
-                today.carried().loosen(node.value());
-            }
-            for (FieldSlot slot : retyped) {
-                Conversions.checkContents(slot.get(node.value()), slot.field());
-            }
+            code.accept(node.value());
         }
     }
 

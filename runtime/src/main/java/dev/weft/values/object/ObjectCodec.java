@@ -15,6 +15,7 @@ import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.RawMemory;
+import dev.weft.values.reflect.ResolvedType;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -127,7 +128,8 @@ public final class ObjectCodec extends TypeCodec {
                     : 0;
             entries.add(new TypeLayout.FieldEntry(named.getKey(), slot.primitive(), typeHash, false));
         }
-        String baseName = base == null ? "" : base.codec.layout().name();
+        String baseName =
+                TypeLayout.baseOf(base == null ? "" : base.codec.layout().name(), ResolvedType.superclassesOf(type));
         return new ObjectCodec(
                 type,
                 new TypeLayout(naming.form(), naming.name(), naming.origin(), baseName, entries),

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredHashCheck implements SpecialCase {
     /** How far into a key a hash is taken to reach. */
-    private static final int DEPTH = 5;
+    static final int DEPTH = 5;
 
     private final Function<Object, Collection<?>> keys;
     private final boolean byIdentity;
@@ -128,7 +128,8 @@ final class StoredHashCheck implements SpecialCase {
         return null;
     }
 
-    private static Collection<?> partsOf(Object value) {
+    /** What the value's hash is made from. */
+    static Collection<?> partsOf(Object value) {
         return switch (value) {
             case Enum<?> _ -> List.of();
             case Collection<?> elements when Classes.isJdk(value.getClass()) -> elements;

@@ -1,0 +1,138 @@
+package dev.weft.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.RefusedError;
+import dev.weft.values.object.EvolvedCodec;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.tools.ToolProvider;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes to a class after which its saved state could be given another meaning. Each version is the members of {@code Body}. */
+class MisreadingTest {
+    private static final String GENERIC = """
+            static class Index<K, V> { Map<K, V> map = new HashMap<>(); Index<K, V> with(K k, V v) { map.put(k, v); return this; } }
+            static class Keyed<K> extends Index<K, String> {}
+            interface Chain<T> {}
+            static class Link<E> implements Chain<E> { E value; Link<E> next = this; Link(E value) { this.value = value; } }
+            """;
+
+    @TempDir
+    Path folder;
+
+    private record Version(Codecs codecs, Class<?> type) {
+        byte[] fresh() throws Exception {
+            return codecs.codec.save(type.getConstructor().newInstance());
+        }
+
+        Object load(byte[] state) {
+            return codecs.load(type, state);
+        }
+    }
+
+    private Version version(String members) throws Exception {
+        Path dir = Files.createTempDirectory(folder, "v");
+        Path source = Files.writeString(
+                dir.resolve("Body.java"),
+                "import java.util.*; import java.util.function.*; enum Far { AIR, SEA } public class Body {"
+                        + " interface Op<T> extends Function<T, Object>, java.io.Serializable {} " + members + " }");
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
+                .isZero();
+        ClassLoader loader =
+                new URLClassLoader(new URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
+        return new Version(new Codecs(loader), loader.loadClass("Body"));
+    }
+
+    private String opened(String before, String after, String expression) throws Exception {
+        return version(after + " public String toString() { return \"\" + " + expression + "; }")
+                .load(version(before).fresh())
+                .toString();
+    }
+
+    private AbstractThrowableAssert<?, ?> refused(String before, String after) throws Exception {
+        byte[] state = version(before).fresh();
+        Version next = version(after);
+        return assertThatThrownBy(() -> next.load(state), after).isInstanceOf(RefusedError.class);
+    }
+
+    /** Shows tools/04. */
+    @Test
+    void aRenamedFieldAtZeroDoesNotGetItsDefault() throws Exception {
+        refused("int free;", "int spare = 4;").hasMessageContainingAll("free", "spare", "rename");
+        refused("boolean open;", "boolean active = true; boolean other;").hasMessageContainingAll("open", "active");
+        refused("String note;", "String text = \"none\";").hasMessageContainingAll("note", "text");
+        assertThat(opened("int free;", "int spare = 0;", "spare")).isEqualTo("0");
+    }
+
+    /** Shows tools/01. */
+    @Test
+    void aChangedTypeArgumentIsCheckedWhereverItLeads() throws Exception {
+        for (String members : new String[] {
+            "static class Orders extends Keyed<ID> {} Orders all = new Orders(); { all.with(KEY, null); }",
+            "static class Table extends HashMap<ID, String> {} Table all = new Table(); { all.put(KEY, null); }",
+            "Index<ID, String> all = new Keyed<ID>().with(KEY, null);",
+            "List<Chain<ID>> all = List.of(new Link<>(KEY));"
+        }) {
+            String before = GENERIC + members.replace("ID", "Integer").replace("KEY", "7");
+            refused(before, GENERIC + members.replace("ID", "Long").replace("KEY", "7L"))
+                    .hasMessageContaining("Integer");
+            assertThat(opened(before, GENERIC + members.replace("ID", "Number").replace("KEY", "7"), "(all != null)"))
+                    .isEqualTo("true");
+        }
+    }
+
+    @Test
+    void whatDidNotFitItsTypeArgumentsBeforeStillOpens() throws Exception {
+        String table = "static class Table extends HashMap<Long, String> {} Table all = new Table();"
+                + " @SuppressWarnings(\"unchecked\") Object put = ((Map) all).put(7, null);";
+        assertThat(opened(table, table + " int added;", "all")).isEqualTo("{7=null}");
+    }
+
+    /** Shows tools/03. */
+    @Test
+    void anAddedLambdaDoesNotTakeASavedOnesPlace() throws Exception {
+        String air = "Op<Mode> saved = m -> switch (m) { case AIR -> true; default -> false; };";
+        String sea = air.replace("saved", "transient")
+                .replace("Op<Mode> transient", "transient Op<Mode> added")
+                .replace("AIR", "SEA");
+        assertThat(opened(
+                        "enum Mode { AIR, SEA } " + air,
+                        "enum Mode { SEA, AIR } " + sea + air,
+                        "saved.apply(Mode.AIR)"))
+                .isEqualTo("true");
+        assertThat(opened(air.replace("Mode", "Far"), (sea + air).replace("Mode", "Far"), "saved.apply(Far.AIR)"))
+                .isEqualTo("true");
+        String one = "Op<Integer> saved = n -> switch (n) { case 1 -> true; default -> false; };";
+        assertThat(opened(one, "transient " + one.replace("saved", "added").replace('1', '2') + one, "saved.apply(1)"))
+                .isEqualTo("true");
+    }
+
+    @Test
+    void anEditedLambdaDoesNotBecomeItsTwin() throws Exception {
+        String rates =
+                "static Op<Integer> toll() { return x -> x * 2; } static Op<Integer> fee() { return x -> x * RATE; }"
+                        + " Op<Integer> saved = fee();";
+        assertThat(opened(rates.replace("RATE", "2"), rates.replace("RATE", "3"), "saved.apply(1)"))
+                .isEqualTo("3");
+    }
+
+    /** Shows tools/07. */
+    @Test
+    void aRollsCheckRefusesOldCodeThatWouldDropAField() throws Exception {
+        byte[] state = version("int booked;").fresh();
+        for (String members : new String[] {"transient int booked;", "static int booked;"}) {
+            Version old = version(members);
+            assertThatThrownBy(() -> EvolvedCodec.keepingFields(() -> old.load(state)))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContainingAll("booked", "drop");
+        }
+        Version without = version("");
+        EvolvedCodec.keepingFields(() -> assertThat(without.load(state)).isNotNull());
+    }
+}

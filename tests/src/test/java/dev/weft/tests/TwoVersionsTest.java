@@ -1,0 +1,155 @@
+package dev.weft.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMap;
+import dev.weft.local.ClusterSpec;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.Programs;
+import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster runs one version of an application. A client has an older one, and {@code check-app} is given newer ones. */
+class TwoVersionsTest {
+    private static final Path GUAVA = TestCluster.locationOf(ImmutableMap.class);
+
+    private static final String APP = """
+            import dev.weft.*;
+            import java.util.*;
+
+            public class App {
+                enum Kind { CARD, VOUCHER }
+                interface Priced { default int price() { return 100; } }
+                interface Taxed extends Priced { default int price() { return 120; } }
+                static class Base<T> { String label(T value) { return "base"; } }
+
+                @Shared static class Tariff extends Base<String> implements Priced, Taxed {
+                    transient int booked;
+                    int charged;
+                    String label(String value) { return "own"; }
+                    public String toString() { return "a tariff"; }
+                    synchronized Kind charge() { charged++; return Kind.values()[Kind.values().length - 1]; }
+                }
+
+                public static void main(String[] args) throws Exception {
+                    try (Session _ = Weft.connect(java.nio.file.Path.of(args[0]))) {
+                        Tariff tariff = Weft.get(Tariff.class, "t");
+                        System.out.println("price " + tariff.price() + ", label " + tariff.label("") + ", text " + tariff);
+                        try {
+                            tariff.charge();
+                        } catch (RefusedError | IllegalStateException e) {
+                            System.out.println(e.getClass().getSimpleName() + " with " + tariff.charged + ": " + e.getMessage());
+                        }
+                        Weft.get(Tables.class, "t").toString();
+                    }
+                }
+
+                record Lane(int from) { static Lane of(int from) { return new Lane(from); } }
+                enum Mode { AIR, RAIL, SEA }
+                @Shared static class Tables {
+                    Object lanes = com.google.common.collect.Maps.toMap(
+                            java.util.stream.IntStream.range(0, 20).mapToObj(Lane::of).toList(), Lane::from);
+                    Object modes = com.google.common.collect.ImmutableSortedSet.copyOf(Mode.values());
+                    public synchronized String toString() { return ""; }
+                }
+            }
+            """;
+
+    private static final Map<String, String> ADDED_COMPONENT =
+            Map.of("Lane(int from)", "Lane(int from, String via)", "new Lane(from)", "new Lane(from, null)");
+
+    @TempDir
+    static Path dir;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    private static Path running;
+    private static String olderClient;
+
+    private static Path version(Map<String, String> edits) throws IOException {
+        String source = APP;
+        for (var edit : edits.entrySet()) {
+            assertThat(source).contains(edit.getKey());
+            source = source.replace(edit.getKey(), edit.getValue());
+        }
+        return Programs.compile(Files.createTempDirectory(dir, "v"), "App", source, GUAVA);
+    }
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        running = version(Map.of());
+        cluster = TestCluster.start("two-versions", ClusterSpec.of(1, List.of(running, GUAVA)));
+        Path older = version(Map.of(
+                "CARD, VOUCHER", "CARD",
+                "Priced, Taxed", "Priced",
+                "String label(String value) { return \"own\"; }", "",
+                "public String toString() { return \"a tariff\"; }", ""));
+        olderClient = Programs.runEmbedded(older, "App", cluster.dir().toString());
+    }
+
+    private static String check(Map<String, String> edits, int exit) throws Exception {
+        try (Command check = Command.weft(
+                "check-app",
+                "--dir",
+                cluster.dir(),
+                "--app",
+                version(edits),
+                "--app",
+                GUAVA,
+                "--beside",
+                running,
+                "--beside",
+                GUAVA)) {
+            assertThat(check.awaitExit()).as(check::output).isEqualTo(exit);
+            return check.output();
+        }
+    }
+
+    /** Shows connect/06. */
+    @Test
+    void anOlderClientReachesTheOwnersOverride() {
+        assertThat(olderClient).contains("price 120, label own");
+    }
+
+    @Test
+    @KnownBug("connect/06")
+    void anOlderClientReachesTheOwnersToString() {
+        assertThat(olderClient).contains("text a tariff");
+    }
+
+    /** Shows connect/05. */
+    @Test
+    void aResultThatTheCallerCannotReadIsNoRefusal() {
+        assertThat(olderClient).containsPattern("IllegalStateException with 1: .*its writes stay.*VOUCHER");
+    }
+
+    /** Shows tools/07. */
+    @Test
+    void aFieldThatTheRunningCodeWouldDropCannotBeRolledOut() throws Exception {
+        assertThat(check(Map.of("transient int booked", "int booked"), 1)).contains("nothing was changed", "booked");
+    }
+
+    /** Shows tools/02. */
+    @Test
+    void aLibrarysTableDoesNotLoseItsKeys() throws Exception {
+        assertThat(check(ADDED_COMPONENT, 1)).contains("does not find its key", "Lane");
+        assertThat(check(Map.of("AIR, RAIL, SEA", "SEA, RAIL, AIR"), 1)).contains("does not find its key", "Mode");
+        check(Map.of("Object modes", "int added; Object modes", "AIR, RAIL, SEA", "AIR, BARGE, RAIL, SEA"), 0);
+    }
+
+    @Test
+    @KnownBug("tools/02")
+    void aLibrarysTableOpensAfterItsKeysHaveChanged() throws Exception {
+        check(ADDED_COMPONENT, 0);
+    }
+}

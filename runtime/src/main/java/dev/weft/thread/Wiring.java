@@ -28,6 +28,7 @@ import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
 import dev.weft.thread.causality.Causality;
+import dev.weft.thread.causality.LostRecords;
 import dev.weft.thread.causality.SaveNotices;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.ContainerUpdate;
@@ -103,6 +104,7 @@ final class Wiring implements Upcalls {
     private final CallParts callParts;
     private final ThreadParts threadParts;
     private final Causality causality;
+    private final LostRecords lostRecords;
     private final Joins joins;
     private final ThreadQueries queries;
     private final WakeUps wakeUps;
@@ -134,6 +136,7 @@ final class Wiring implements Upcalls {
         saveTracker = new SaveTracker(local);
         notices = new SaveNotices(loop, saveTracker);
         causality = new Causality(local, saveTracker, notices, this::repair);
+        lostRecords = new LostRecords(local, segments, saveTracker, causality);
 
         exports = new BackupExports(local);
         ShardWriter writer = new ShardWriter(local, exports, causality, this::sweepSoon);
@@ -291,6 +294,7 @@ final class Wiring implements Upcalls {
         interrupts.viewChanged(now);
         heartbeats.viewChanged();
         saveTracker.viewChanged();
+        lostRecords.viewChanged();
         failovers.viewChanged(before.shards(), now.shards());
         fencing.viewChanged(now);
         loans.viewChanged();
@@ -324,6 +328,7 @@ final class Wiring implements Upcalls {
         local.setLapsed(lapsed);
         notices.tick();
         saveTracker.tick();
+        lostRecords.tick();
         deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
         heartbeats.tick();
         loans.retry();
@@ -338,6 +343,7 @@ final class Wiring implements Upcalls {
     private boolean isIdle() {
         return segments.isEmpty()
                 && saveTracker.isIdle()
+                && lostRecords.isIdle()
                 && notices.isIdle()
                 && heartbeats.isIdle()
                 && deadlines.isIdle();

@@ -229,7 +229,12 @@ public final class Causality {
 
     /** Kills the thread if it has made or seen a record that is lost. */
     public void killIfVoid(ThreadSegment segment) {
-        Deps lost = segment.deps().filter(saveTracker.lost);
+        killFor(segment, segment.deps());
+    }
+
+    /** Kills the thread if one of these records is lost. */
+    void killFor(ThreadSegment segment, Deps records) {
+        Deps lost = records.filter(saveTracker.lost);
         if (!lost.isEmpty()) {
             segment.kill(
                     "a write that it had made or seen was lost when the node of shard " + lost.shard(0) + " failed");

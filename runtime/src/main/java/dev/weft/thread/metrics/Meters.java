@@ -125,10 +125,10 @@ public final class Meters {
         contended.add(resident.ref, segment.monitors.awaitingSinceNanos());
     }
 
-    public void dequeued(ThreadSegment segment) {
+    public void dequeued(ThreadSegment segment, ResidentObject resident) {
         long nanos = segment.monitors.stopClock(local.loop.heldNanos());
         queueTimes.add(nanos);
-        queueReports.waited(segment.id, nanos);
+        queueReports.waitedFor(resident, segment.id, nanos);
     }
 
     public void started() {

@@ -5,6 +5,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Message.Queued;
+import dev.weft.thread.state.Monitor;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.function.BiConsumer;
 
@@ -19,6 +20,11 @@ public final class QueueReports {
     private static final long MOST_COUNTED_NANOS = 1_000 * Limits.MILLI;
     private static final long GATHER_NANOS = 10 * Limits.MILLI;
 
+    /** A hold that lasts this long sleeps or waits for something, and would take as long with no queue. */
+    private static final long STILL_NANOS = 200 * Limits.MILLI;
+
+    private static final long MOST_FOR_EACH_BEHIND_NANOS = 5 * Limits.MILLI;
+
     private final Loop loop;
     private final BiConsumer<Long, Message> sender;
     private final Long2LongLinkedOpenHashMap millisByOrigin = new Long2LongLinkedOpenHashMap();
@@ -26,6 +32,12 @@ public final class QueueReports {
     public QueueReports(Loop loop, BiConsumer<Long, Message> sender) {
         this.loop = loop;
         this.sender = sender;
+    }
+
+    /** A monitor has fallen behind its callers only if its queue moves and yet stays long. Only that much of a wait counts. */
+    void waitedFor(Monitor monitor, ThreadId thread, long nanos) {
+        long moving = monitor.notePassedOn(loop.heldNanos(), STILL_NANOS);
+        waited(thread, Math.min(Math.min(nanos, moving), monitor.queueLength() * MOST_FOR_EACH_BEHIND_NANOS));
     }
 
     public void waited(ThreadId thread, long nanos) {

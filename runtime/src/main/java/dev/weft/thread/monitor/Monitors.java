@@ -291,7 +291,7 @@ public final class Monitors {
     public void free(ThreadSegment segment, ResidentObject resident) {
         ThreadSegment next = resident.endHold(segment);
         if (next != null) {
-            meters.dequeued(next);
+            meters.dequeued(next, resident);
             grant(next, resident);
         }
         residents.leave(resident);

@@ -62,6 +62,20 @@ public abstract class Monitor {
     private int queueLength;
     private int waiterCount;
 
+    /** When the monitor last passed to a thread in its queue, and since when it has done so without standing still. */
+    private long passedNanos;
+
+    private long movingSinceNanos;
+
+    /** The monitor passes to a thread in its queue. Returns how long that has moved with no gap of the given length. */
+    public final long notePassedOn(long now, long stillNanos) {
+        if (Math.abs(now - passedNanos) > stillNanos) {
+            movingSinceNanos = now;
+        }
+        passedNanos = now;
+        return now - movingSinceNanos;
+    }
+
     public final void giveToken(long fencingToken) {
         token = fencingToken;
     }

@@ -1,0 +1,13 @@
+# `Weft.start` stalled on an idle cluster, because other threads queued for monitors
+
+Find `audit/01`, by a model's test.
+
+**How it showed.** With 400 starts a second, and four threads to each monitor behind a holder that slept for 3 s, a start took 7 s.
+
+**Cause.** Every wait of over 50 ms for a monitor was reported as overload, though fewer starts do not shorten a wait behind a sleeper.
+
+**Fix.** A wait counts only for as long as the queue has moved with no gap of 200 ms, and for at most 5 ms for each thread still in it. A hot object that has fallen behind has both.
+
+**Tests.** `ParkedThreadsTest.aWaitBehindASleepingHolderIsNotReportedAsOverload`, and `aLongQueueThatMovesIs` for the protection that must stay.
+
+**Cost.** 16 bytes for each object in the heap. A queue whose holds take over 200 ms each holds back no start before the limit of 200,000 threads.

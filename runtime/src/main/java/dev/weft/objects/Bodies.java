@@ -130,10 +130,17 @@ final class Bodies implements Application {
             @Nullable Object[] arguments = messages.arguments(in);
             Dispatch.exposeFor(operation);
             Contexts contexts = space.contexts;
-            Object result = contexts == null
-                    ? operation.run(frame, arguments)
-                    : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
-            refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
+            if (frame.group() != null) {
+                Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
+            }
+            Object result;
+            try {
+                result = contexts == null
+                        ? operation.run(frame, arguments)
+                        : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+            } finally {
+                space.threads.telling(true);
+            }
             return reply(frame, result, operation);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);

@@ -22,6 +22,7 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
@@ -206,11 +207,13 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public byte[] call(Ref target, byte[] request) {
+        telling(true);
         ThreadSegment segment = prepareCall(target);
         segment.stack.enterCall();
         try {
             return CallParts.of(segment).taskCalls().call(segment, target, request);
         } finally {
+            RemoteHold.called(segment);
             segment.stack.leaveCall();
         }
     }
@@ -253,6 +256,7 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void enter(Ref ref) {
+        telling(false); // the block's release will not know of the thread's groups
         ThreadSegment segment = segment();
         CallParts.of(segment).blocks().enter(segment, ref);
     }
@@ -265,6 +269,7 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void await(Ref ref, long nanos) throws InterruptedException {
+        telling(true);
         if (useMonitor(Op.WAIT, ref, new Out(10).varint(nanos).toBytes()).yes()) {
             throw new InterruptedException();
         }
@@ -312,6 +317,24 @@ public final class ThreadRuntime implements Threads {
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(segment.death()).postponeError(); // let it unlock; its next poll or call throws
             }
+        }
+    }
+
+    @Override
+    public void telling(boolean bySaving) {
+        if (!TaskGroup.anyJoined()
+                || !TaskGroup.member().hasUntold(frame())
+                || ClassInits.isRunning(Thread.currentThread())) {
+            return;
+        }
+        ThreadSegment known = segments.get();
+        if (known != null && (known.death() != null || known.snapshots() > 0)) {
+            return; // it has its error, or its code runs for a save
+        }
+        ThreadSegment segment = segment();
+        Frame frame = segment.frame();
+        if (!bySaving || (frame != null && CallParts.of(segment).unlocked().hasChanged(frame))) {
+            CallParts.of(segment).taskCalls().tell(segment);
         }
     }
 

@@ -54,6 +54,37 @@ class CrowdedObjectTest {
         }
     }
 
+    /** stress/06 */
+    @Test
+    void aCrowdThatHasChangedSomethingIsNotLookedAtOnceThatIsSaved() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> go = new CompletableFuture<>();
+            CountDownLatch inside = new CountDownLatch(CROWD);
+            node.method = frame -> {
+                frame.written |= 1;
+                ((Counter) frame.body()).value = inside.getCount() == 0 ? (byte) 8 : (byte) 7;
+                if (inside.getCount() > 0) {
+                    inside.countDown();
+                    go.join();
+                }
+                return 0;
+            };
+            List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();
+            inside.await();
+            awaitCount(node, resident -> resident.frames.unsettled().size(), CROWD);
+
+            assertThat(ended(node.call()).thrown()).isNull();
+            node.underLock(
+                    wiring -> assertThat(resident(wiring).frames.unsettled()).hasSizeLessThan(CROWD / 2));
+
+            go.complete(true);
+            for (Outcome call : calls) {
+                assertThat(ended(call).thrown()).isNull();
+            }
+            assertThat(node.written()).isEqualTo((byte) 8);
+        }
+    }
+
     @Test
     void callsThatArriveWhileTheObjectIsFrozenAreNotLookedAtAndDoNotRun() throws Exception {
         try (LoneNode node = new LoneNode()) {

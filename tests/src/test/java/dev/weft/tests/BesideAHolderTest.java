@@ -76,6 +76,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
@@ -257,15 +258,15 @@ class BesideAHolderTest {
                             .get();
                 case LATE_TASK -> {
                     List<String> alias = done;
-                    later(key, () -> {
+                    later(key, stop -> {
                         alias.add("early");
-                        Gates.stopAt(key);
+                        stop.run();
                         alias.add("late");
                     });
                 }
                 case LATE_CALL ->
-                    later(key, () -> {
-                        Gates.stopAt(key);
+                    later(key, stop -> {
+                        stop.run();
                         Weft.get(Planner.class, key).addLocked("late");
                     });
                 case SORT -> {
@@ -297,17 +298,23 @@ class BesideAHolderTest {
             return number;
         }
 
-        private static void later(String key, Runnable task) throws InterruptedException {
+        /** The task stops where it likes, and tells nobody but the holder. */
+        private static void later(String key, Consumer<Runnable> task) throws InterruptedException {
+            CountDownLatch reached = new CountDownLatch(1);
+            CompletableFuture<String> open = Gates.outcome(key + " open");
             var _ = Gates.POOL.submit(() -> {
                 try {
-                    task.run();
+                    task.accept(() -> {
+                        reached.countDown();
+                        open.join();
+                    });
                     Gates.outcome(key).complete("done");
                 } catch (Throwable e) {
                     Gates.outcome(key).complete(e.toString());
                     throw e;
                 }
             });
-            Gates.named(key + " reached").await();
+            reached.await();
         }
 
         void spoil() {
@@ -929,8 +936,8 @@ class BesideAHolderTest {
         Planner planner = scene.planner;
         IntStream.range(0, 50).parallel().forEach(_ -> planner.advance());
         Thread.ofPlatform().start(() -> planner.addLocked("thread")).join();
-        Planner.later(scene.key, () -> {
-            Gates.stopAt(scene.key);
+        Planner.later(scene.key, stop -> {
+            stop.run();
             planner.addLocked("late");
         });
     }

@@ -512,7 +512,7 @@ public final class Parts {
             if (identity != null) {
                 Frame frame = identity.frame();
                 if (frame != null) {
-                    frame.reach(claim.fields);
+                    frame.admit(claim.fields);
                     if (!owner.changed) {
                         owner.changed = true;
                     }

@@ -21,6 +21,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.constant.ComparedConstants;
 import dev.weft.values.identity.Constants;
 import dev.weft.values.identity.IdentityHashes;
@@ -211,12 +212,6 @@ public final class Hooks {
         }
     }
 
-    public static void filled(Frame frame, long mask) {
-        if ((frame.filled & mask) != mask) {
-            frame.filled |= mask;
-        }
-    }
-
     public static void glanced(Frame frame, long mask) {
         if (!frame.keepsPart) {
             frame.keepsPart = true;
@@ -301,7 +296,14 @@ public final class Hooks {
         }
     }
 
-    /** Before a Field, VarHandle, MethodHandle or field updater is applied to the target. */
+    /** Before a store into a volatile field of that object. */
+    public static void publishingIn(@Nullable Object target) {
+        if (TaskSignals.any()) {
+            TaskSignals.publishingIn(target);
+        }
+    }
+
+    /** Before a Field, VarHandle, field updater or direct getter or setter is applied to the target. */
     public static void reflecting(Object accessor, @Nullable Object target, boolean writes) {
         Identity identity = Identity.of(target);
         if (target == null || identity == null || !Reflection.reachesField(accessor)) {
@@ -341,7 +343,7 @@ public final class Hooks {
     /** Before the JVM unlocks, unless an exception is under way. */
     public static void releasing(Object locked) {
         if (!(locked instanceof Hold)) {
-            checkpoint();
+            unlocking(locked);
         }
     }
 
@@ -375,7 +377,15 @@ public final class Hooks {
 
     /** Before a private lock is released, or its condition is awaited. */
     public static void checkpoint() {
+        unlocking(null);
+    }
+
+    /** The same, if the lock is known. */
+    static void unlocking(@Nullable Object lock) {
         Workers.locking();
+        if (TaskGroup.anyJoined()) {
+            TaskSignals.unlocking(lock);
+        }
         CurrentThreads.tell(Threads::checkpoint);
     }
 
@@ -410,9 +420,11 @@ public final class Hooks {
         }
     }
 
-    /** Before a call that may block in the JDK. */
+    /** Before a call that may block in the JDK, or that hands work to another thread. */
     public static void pausing() {
-        publishing(null);
+        if (TaskSignals.any()) {
+            TaskSignals.pausing();
+        }
     }
 
     /** After a call that may have blocked for so long that the process has lost its lease. */

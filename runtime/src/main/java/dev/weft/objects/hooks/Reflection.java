@@ -5,7 +5,6 @@ import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -25,7 +24,6 @@ final class Reflection {
         return switch (accessor) {
             case VarHandle handle -> !handle.coordinateTypes().isEmpty();
             case Field field -> !Modifier.isStatic(field.getModifiers());
-            case MethodHandle _ -> false; // IndirectCalls takes it apart
             default -> true;
         };
     }

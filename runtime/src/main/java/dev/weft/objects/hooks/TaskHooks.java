@@ -76,9 +76,14 @@ public final class TaskHooks {
         }
     }
 
-    /** After a concurrent queue has been made. */
-    public static void madeQueue(Object queue) {
-        Workers.madeQueue(queue);
+    /** After a concurrent queue, a latch or the like has been made. */
+    public static void madeConcurrent(Object made) {
+        Workers.madeConcurrent(made);
+    }
+
+    /** Before a wait for a signal through the object. */
+    public static void listening(@Nullable Object signal) {
+        Workers.changing(signal);
     }
 
     /** After code may have taken a job from the source. Unless it says that others can fill that, its class tells. */

@@ -46,6 +46,7 @@ final class TaskRun {
     private @Nullable OwnCode ownCode;
 
     private List<TaskGroup> outerGroups = List.of();
+    private boolean outerIsQuiet;
 
     /** The frame that it has entered, and that frame's body. */
     private @Nullable Frame frame;
@@ -99,7 +100,9 @@ final class TaskRun {
         run.scope = next;
         run.task = work;
         run.outerGroups = member.groups();
+        run.outerIsQuiet = member.isQuiet();
         member.join(next.groups);
+        member.setQuiet(!next.mayServe);
         lowest.top = run;
         Frame around = CurrentThreads.frame();
         if (around != null || next.unclaimed != 0) {
@@ -130,6 +133,7 @@ final class TaskRun {
         } finally {
             lowest.top = outer;
             member.join(outerGroups);
+            member.setQuiet(outerIsQuiet);
             scope = TaskScope.FOR_NOBODY;
             task = null;
             forked = false;
@@ -174,6 +178,7 @@ final class TaskRun {
 
     /** From now on it is an ordinary thread, whose writes no undoing takes back. */
     void leaveHolds() {
+        CurrentThreads.require().telling(false); // it will tell whom it likes of what it has written so far
         member.leaveHolds(CurrentThreads.frame());
     }
 }

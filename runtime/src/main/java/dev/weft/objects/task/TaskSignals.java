@@ -1,54 +1,108 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.reflect.Classes;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.StringWriter;
+import java.util.Formatter;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Has a task save what it has changed before it lets anyone know that it went on, since a worker may never end. */
+/**
+ * Has a task's changes saved before it lets anyone know that it went on. A worker may never end, and a hold may be undone.
+ */
 public final class TaskSignals {
-    /** Whether a body has ever given code to another thread in this process. Woven code asks first. */
+    private static final Set<Class<?>> IN_MEMORY = Set.of(
+            Object.class, StringWriter.class, CharArrayWriter.class, ByteArrayOutputStream.class, StringBuilder.class);
+
+    /** Whether a body has ever given code to another thread in this process. */
     private static volatile boolean any;
 
+    /** The code of a woven class has hooks of its own, so only what it has from the JDK counts. */
     private static final ClassValue<Boolean> SIGNALS = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            if (type.getName().startsWith("java.util.") && !type.getName().startsWith("java.util.logging.")) {
-                return JdkTypes.isConcurrent(type);
+            if (!Classes.isJdk(type)) {
+                return get(type.getSuperclass());
             }
-            return type != StringWriter.class
-                    && type != CharArrayWriter.class
-                    && type != ByteArrayOutputStream.class
-                    && (type.getClassLoader() == null || JdkTypes.isConcurrent(type));
+            return (type.getPackageName().equals("java.util") && type != Formatter.class)
+                    ? JdkTypes.isConcurrent(type)
+                    : !IN_MEMORY.contains(type);
         }
     };
 
     private TaskSignals() {}
 
+    /** Woven code asks first. */
     public static boolean any() {
-        return any;
+        return any || TaskGroup.anyJoined();
     }
 
     static void enable() {
         any = true;
     }
 
-    /** Before the thread signals by way of that object, or by none that is known. A change to a part is no signal. */
+    /** Before the thread signals by a call on that object, or in a way that is not known. */
     public static void publishing(@Nullable Object via) {
+        if (via == null || SIGNALS.get(via.getClass())) {
+            publishingIn(via);
+        }
+    }
+
+    /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
+    public static void publishingIn(@Nullable Object via) {
         Threads threads = CurrentThreads.maybe();
-        if (threads == null || (via != null && !SIGNALS.get(via.getClass()))) {
+        if (threads == null) {
             return;
         }
         Frame frame = threads.frame();
-        if (frame != null && frame.isVisiting() && (via == null || !Parts.isClaimed(via))) {
+        boolean visits = frame != null && frame.isVisiting();
+        boolean tells = TaskGroup.anyJoined() && TaskGroup.member().hasUntold(frame);
+        if (via != null && (visits || tells) && (Identity.of(via) != null || Parts.isClaimed(via))) {
+            if (frame != null && visits) {
+                frame.publish();
+            }
+            return;
+        }
+        if (tells && (via == null || !Workers.isHoldsOwn(via))) {
+            threads.telling(false);
+        }
+        pausing();
+    }
+
+    /** Before the thread may block, or hand work on. */
+    public static void pausing() {
+        Threads threads = CurrentThreads.maybe();
+        Frame frame = threads == null ? null : threads.frame();
+        if (threads != null && frame != null && frame.isVisiting()) {
             threads.checkpoint();
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so
         }
+    }
+
+    /** Before a lock that is no shared object's is given up. Others may then see what was done under it. */
+    public static void unlocking(@Nullable Object lock) {
+        Frame frame = CurrentThreads.frame();
+        if (TaskGroup.anyJoined()
+                && TaskGroup.member().hasUntold(frame)
+                && (lock == null || !(Workers.isHoldsOwn(lock) || guardsState(lock, frame)))) {
+            CurrentThreads.require().telling(false);
+        }
+    }
+
+    private static boolean guardsState(Object lock, @Nullable Frame frame) {
+        return Parts.isClaimed(lock)
+                || (frame != null
+                        && frame.hasBody()
+                        && Parts.partsNow(Constructions.identityIn(frame)).contains(lock));
     }
 }

@@ -88,7 +88,10 @@ public final class Tasks {
         // One that works for nobody says so too, since the JDK may run it in the middle of a holder's task.
         TaskScope scope = TaskScope.ofTask(threads, holdsParts);
         if (scope.mayServe
-                && (runner instanceof SubmissionPublisher || Workers.forwards(task) || Workers.isLibrarys(task))) {
+                && (runner instanceof SubmissionPublisher
+                        || isMakingAWorker(runner)
+                        || Workers.forwards(task)
+                        || Workers.isLibrarys(task))) {
             scope = scope.outsideHolds();
         }
         boolean mayWrap =
@@ -107,6 +110,14 @@ public final class Tasks {
         }
         GIVEN_CLASSES.add(task.getClass());
         return task;
+    }
+
+    /** A pool calls its factory on whichever thread submits, and the new thread then serves everybody. */
+    private static boolean isMakingAWorker(@Nullable Object runner) {
+        return (runner == null || runner instanceof Thread.Builder || runner instanceof Thread)
+                && StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES)
+                        .walk(stack ->
+                                stack.anyMatch(method -> method.getMethodName().equals("newThread")));
     }
 
     /** An executor that is not the JDK's may cast a lambda to another of its interfaces. */

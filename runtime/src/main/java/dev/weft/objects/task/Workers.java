@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * queue as part of a hold unless only that hold has filled the queue.
  */
 public final class Workers {
-    /** The concurrent queues that a holder has made, and that no other thread has changed, with {@link TaskScope#holder}. */
-    private static final WeakIdentityMap<Long> OWN_QUEUES = new WeakIdentityMap<>();
+    /** The concurrent objects that a holder has made, and that no other thread has changed or waited for, with {@link TaskScope#holder}. */
+    private static final WeakIdentityMap<Long> OWN = new WeakIdentityMap<>();
 
-    /** Set before the first such queue can reach another thread. */
-    private static boolean anyOwnQueue;
+    /** Set before the first such object can reach another thread. */
+    private static boolean anyOwn;
 
     private static final Pattern CONNECTION = Pattern.compile("Socket|Piped|SourceChannel");
     private static final Pattern WRAPPER = Pattern.compile("java\\.(io|util)\\.|sun\\.nio\\.");
@@ -101,22 +101,28 @@ public final class Workers {
         }
     }
 
-    public static void madeQueue(Object queue) {
+    public static void madeConcurrent(Object made) {
         Threads threads = CurrentThreads.maybe();
         if (threads != null && (threads.holdsAny() || TaskRun.current().mayServe())) {
-            anyOwnQueue = true;
-            OWN_QUEUES.put(queue, TaskRun.current().holder());
+            anyOwn = true;
+            OWN.put(made, TaskRun.current().holder());
         }
     }
 
-    /** Comes before a call that changes the target. */
+    /** Comes before a call that changes the target, or waits for it. */
     public static void changing(@Nullable Object target) {
-        if (anyOwnQueue && target instanceof Queue && JdkTypes.isConcurrent(target.getClass())) {
-            Long holder = OWN_QUEUES.get(target);
+        if (anyOwn && target != null && target.getClass().getName().startsWith("java.util.concurrent.")) {
+            Long holder = OWN.get(target);
             if (holder != null && holder != TaskRun.current().holder()) {
-                OWN_QUEUES.remove(target);
+                OWN.remove(target);
             }
         }
+    }
+
+    /** Whether only the calling task's hold has used the object, so that a signal through it reaches nobody else. */
+    static boolean isHoldsOwn(Object signal) {
+        Long holder = anyOwn ? OWN.get(signal) : null;
+        return holder != null && holder == TaskRun.current().holder();
     }
 
     /** A job in a part is no loss, since an undoing puts it back. */
@@ -125,7 +131,7 @@ public final class Workers {
         if (!run.mayServe() || !(isShared || isConcurrent(source) || isConnection(source, MOST_WRAPPERS))) {
             return;
         }
-        Long holder = OWN_QUEUES.get(source);
+        Long holder = OWN.get(source);
         if (holder != null && holder == run.holder()) {
             run.ownCode().add(job);
         } else if (!isPart(source)) {

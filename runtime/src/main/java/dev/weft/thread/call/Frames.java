@@ -10,6 +10,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 
 /** Pauses a frame while its thread uses another object, and ends it. {@link Entries} makes frames. */
@@ -72,6 +73,11 @@ public final class Frames {
         }
     }
 
+    /** See {@link UnlockedWrites#saveTasksWrites}. */
+    void saveTasksWrites(ThreadSegment task, ResidentObject resident, TaskGroup group) {
+        unlocked.saveTasksWrites(task, resident, group);
+    }
+
     /** Takes the frame off its thread and its object. */
     void leave(Frame frame) {
         ResidentObject resident = frame.resident;
@@ -83,6 +89,7 @@ public final class Frames {
                 if (mustStay && segment.locks().held() > 0) {
                     residents.pin(segment, resident);
                 }
+                TaskGroup.left(frame);
                 if (frame.isInHold()) {
                     resident.addToHold(frame.touched());
                 } else if (segment.death() != null && frame.touched() != 0) {

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.message.Op;
@@ -13,6 +14,7 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 
@@ -89,12 +91,44 @@ public final class Invocations {
     /** Gives no bytes, and runs nothing, if the hold is gone. */
     byte[] invokeInHold(ThreadSegment segment, ResidentObject resident, Route route, TaskCalls.Request request) {
         List<TaskGroup> groups;
+        TaskGroup undone;
         try (var _ = segment.loop().lock()) {
-            groups = request.groups(resident, segments, restorer);
+            groups = request.groups(resident, segments);
+            undone = request.undone(resident, restorer);
         }
-        return groups == null
-                ? Reply.EMPTY
-                : TaskGroup.serve(groups, () -> invoke(segment, resident, route, request.call()));
+        if (undone != null) {
+            RefusedError refusal = undone.refusal();
+            return request.call().length > 0 ? app.failure(refusal) : refused(refusal);
+        }
+        if (groups == null) {
+            return Reply.EMPTY;
+        }
+        return TaskGroup.serve(
+                groups,
+                request.quiet(),
+                () -> request.call().length > 0
+                        ? invoke(segment, resident, route, request.call())
+                        : saveTasksWrites(segment, resident, route));
+    }
+
+    /** The reply is a zero byte, followed by the reason if the save was refused. */
+    private byte[] saveTasksWrites(ThreadSegment task, ResidentObject resident, Route route) {
+        try {
+            TaskGroup group = TaskGroup.joinedIn(resident);
+            if (group != null) {
+                frames.saveTasksWrites(task, resident, group);
+            }
+            TaskGroup.refuseIfUndone(resident.ref);
+            return new byte[1];
+        } catch (RefusedError e) {
+            return refused(e);
+        } finally {
+            frames.finish(route);
+        }
+    }
+
+    private static byte[] refused(RefusedError reason) {
+        return ("\0" + reason.getMessage()).getBytes(StandardCharsets.UTF_8);
     }
 
     private byte[] failure(ThreadSegment segment, Throwable thrown) {

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
@@ -15,6 +16,7 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,16 +51,57 @@ public final class TaskCalls {
                 : callInGroups(task, target, request);
     }
 
+    /**
+     * The calling task is about to tell something outside its holds that it went on. What their tasks have written is saved
+     * first. If that has been undone, the task gets an error instead, unless it has had one.
+     */
+    public void tell(ThreadSegment task) {
+        TaskGroup.Member member = TaskGroup.member();
+        member.setTelling(true);
+        try {
+            for (TaskGroup group : member.groups()) {
+                if (group.hasUntold() && !group.isUndone()) {
+                    group.writes.save(() -> saveWrites(task, group));
+                } else if (group.hasUntold() && group.writes.warn()) {
+                    throw group.refusal();
+                }
+            }
+        } finally {
+            member.setTelling(false);
+        }
+    }
+
+    private void saveWrites(ThreadSegment task, TaskGroup group) {
+        byte[] reply = callInGroups(task, group.ref, Reply.EMPTY);
+        if (reply.length > 1) {
+            throw new RefusedError(new String(reply, 1, reply.length - 1, StandardCharsets.UTF_8));
+        }
+    }
+
     /** Apart, so that a plain call parks without this method on its stack. */
     private byte[] callInGroups(ThreadSegment task, Ref target, byte[] request) {
-        List<TaskGroup> named = TaskGroup.current().stream()
-                .filter(group -> group.remote != null && group.state() != TaskGroup.State.RELEASED)
-                .toList();
+        List<TaskGroup> named =
+                TaskGroup.current().stream().filter(TaskGroup::isUnreleased).toList();
         if (named.isEmpty()) {
-            return calls.perform(task, Op.INVOKE, target, request).payload();
+            return request.length == 0
+                    ? request
+                    : calls.perform(task, Op.INVOKE, target, request).payload();
         }
-        byte[] reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, new Request(named, request).toBytes())
-                .payload();
+        boolean quiet = TaskGroup.member().isQuiet();
+        byte[] reply;
+        try {
+            reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, new Request(named, quiet, request).toBytes(task))
+                    .payload();
+        } finally {
+            // Only the owner sees the frames, so elsewhere any call may have written. A failed one is warning enough.
+            for (TaskGroup group : named) {
+                if (task.death() != null || group.isUndone()) {
+                    group.writes.warn();
+                } else if (group.remote != null && !quiet && request.length > 0) {
+                    group.writes.mayHaveWritten();
+                }
+            }
+        }
         if (reply.length > 0) {
             return reply;
         }
@@ -66,52 +109,80 @@ public final class TaskCalls {
             if (group.ref.equals(target) && group.isRelayed()) {
                 throw group.refusal();
             }
-            while (group.ref.equals(target) && group.isOpen()) {
+            while (group.ref.equals(target) && group.remote != null && group.isOpen()) {
                 task.pause(Limits.MILLI); // the holder is about to hear how its hold ended
             }
         }
-        return call(task, target, request);
+        if (request.length > 0) {
+            return call(task, target, request);
+        }
+        TaskGroup.refuseIfUndone(target);
+        return reply;
     }
 
-    /** What {@link #call} sends. */
+    /**
+     * What {@link #call} sends. A hold on the sender's own member has token 0, since the thread is known there.
+     *
+     * @param call empty if the owner is only to save what the tasks have written
+     */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Request(List<TaskGroup> named, byte[] call) {
-        byte[] toBytes() {
+    record Request(List<TaskGroup> named, boolean quiet, byte[] call) {
+        byte[] toBytes(ThreadSegment sender) {
             Out out = new Out().varint(named.size());
             for (TaskGroup group : named) {
-                Name name = Objects.requireNonNull(group.remote);
+                Name name = group.remote != null ? group.remote : new Name(sender.id, 0, null);
                 group.ref.write(out);
                 name.thread().write(out);
-                out.varint(name.token()).varint(group.isUndone() ? 1 : 0);
+                out.varint(name.token()).bool(group.isUndone()).bool(group.hasUntold());
             }
-            return out.raw(call, 0, call.length).toBytes();
+            return out.bool(quiet).raw(call, 0, call.length).toBytes();
         }
 
         static Request read(byte[] payload) {
             In in = new In(payload);
             List<TaskGroup> named = new ArrayList<>();
             for (int left = in.count(); left > 0; left--) {
-                named.add(TaskGroup.relayed(
-                        Ref.read(in), new Name(ThreadId.read(in), in.varint(), null), in.varint() != 0));
+                named.add(TaskGroup.relayed(Ref.read(in), new Name(ThreadId.read(in), in.varint(), null), in.bool()));
+                if (in.bool()) {
+                    named.getLast().writes.mayHaveWritten();
+                }
             }
-            return new Request(named, Arrays.copyOfRange(payload, in.position(), payload.length));
+            boolean quiet = in.bool();
+            return new Request(named, quiet, Arrays.copyOfRange(payload, in.position(), payload.length));
+        }
+
+        /** Under the lock: the group whose hold this owner has undone, if any. Its holder may not know, and may wait. */
+        @Nullable
+        TaskGroup undone(ResidentObject resident, Restorer restorer) {
+            return named.stream()
+                    .filter(group -> group.ref.equals(resident.ref)
+                            && restorer.wasUndone(
+                                    resident,
+                                    Objects.requireNonNull(group.remote).token()))
+                    .findFirst()
+                    .orElse(null);
         }
 
         /** Under the lock, on the thread that runs it: its groups. Null if this object's hold may have been undone. */
         @Nullable
-        List<TaskGroup> groups(ResidentObject resident, ThreadSegments segments, Restorer restorer) {
+        List<TaskGroup> groups(ResidentObject resident, ThreadSegments segments) {
             List<TaskGroup> groups = new ArrayList<>(TaskGroup.current());
             for (TaskGroup group : named) {
                 Name name = Objects.requireNonNull(group.remote);
                 ThreadSegment holder = segments.get(name.thread());
                 boolean holds = holder != null && resident.holder() == holder;
+                if (name.token() == 0
+                        && (group.ref.equals(resident.ref)
+                                || groups.stream()
+                                        .anyMatch(known -> known.remote == null && known.ref.equals(group.ref)))) {
+                    continue; // on the hold's own member the thread is in the group itself, unless it has left
+                }
                 if (!group.ref.equals(resident.ref)) {
                     groups.removeIf(known -> known.isRelayed() && known.ref.equals(group.ref));
                     if (groups.stream().noneMatch(known -> known.remote != null && known.ref.equals(group.ref))) {
                         groups.add(group);
                     }
-                } else if (restorer.wasUndone(resident, name.token())
-                        || (holder != null && holds && holder.death() != null)) {
+                } else if (holder != null && holds && holder.death() != null) {
                     return null;
                 } else if (holds && resident.token() == name.token()) {
                     groups.remove(resident.tasks());

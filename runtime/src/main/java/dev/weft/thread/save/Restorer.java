@@ -158,7 +158,7 @@ public final class Restorer {
         boolean holdGoes = resident.holder() == saver;
         long kept = holdGoes || resident.holder() == null || resident.holder().death() != null ? 0 : changes.ofHolder();
         List<Frame> losers = new ArrayList<>();
-        long lent = holdGoes ? changes.lentByTasks() : 0;
+        long lent = holdGoes ? changes.lentBy(frame -> frame.group() != null && frame.isInHold()) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
         List<Frame> updaters = ContainerUpdates.of(resident).stream()
                 .filter(frame ->
@@ -178,7 +178,7 @@ public final class Restorer {
         if (hasFrameIn(saver, resident)) {
             app.outliving(body, state);
         }
-        changes.diff.detach(lent);
+        changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         if (app.hasCaches(body) && changes.diff.differing(undone) != 0) {
             giveUp(resident, saver);
             return true;

@@ -14,6 +14,7 @@ import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.Bytes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public final class Saves {
 
         /** The state cannot be saved, and the error will go on. */
         void refused(ThreadSegment saver, ResidentObject resident);
+
+        /** Under the lock, while it waits for its turn: whether another save has written all that it would. */
+        default boolean isNeedless() {
+            return false;
+        }
     }
 
     private final LocalMember local;
@@ -162,9 +168,14 @@ public final class Saves {
         byte[] state = app.save(body);
         requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
         if (resident.frames.anyWatchedOrUnsaved()
+                || resident.frames.isCrowded()
                 || (saver.frame() != null && saver.frame().owed() != 0)) {
             try (var _ = local.loop.lock()) {
-                resident.frames.cover(resident.frames.unsettled());
+                List<Frame> frames = resident.frames.unsettled();
+                resident.frames.cover(frames);
+                if (resident.frames.isCrowded()) {
+                    resident.frames.setAside(frames);
+                }
             }
         }
         return state;
@@ -196,7 +207,13 @@ public final class Saves {
     }
 
     private void saveOnce(ThreadSegment segment, ResidentObject resident, Kind kind) {
-        segment.await(() -> Snapshots.claim(segment, resident));
+        segment.await(() -> kind.isNeedless() || Snapshots.claim(segment, resident));
+        if (resident.saver() != segment) {
+            try (var _ = local.loop.lock()) {
+                Causality.exchangeDepsOnExit(segment, resident);
+            }
+            return;
+        }
         boolean written = false;
         try {
             byte[] state = encode(segment, resident, kind);

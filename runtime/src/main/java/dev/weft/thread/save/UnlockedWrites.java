@@ -3,12 +3,14 @@ package dev.weft.thread.save;
 import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +117,10 @@ public final class UnlockedWrites {
                 calls = calls.stream().filter(resident.frames::contains).toList();
                 resident.frames.cover(changed ? calls : List.of());
                 for (Frame frame : calls) {
-                    if (!frame.isPaused() && frame == frame.segment.frame() && frame.touched() != 0) {
+                    if (!frame.isPaused()
+                            && !frame.isSetAside()
+                            && frame == frame.segment.frame()
+                            && frame.touched() != 0) {
                         resident.frames.setUnsaved(frame, false);
                         frame.watch();
                     }
@@ -208,6 +213,109 @@ public final class UnlockedWrites {
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
+            if (frame.resident.frames.anyPublished() && (frame.read | frame.glanced | frame.reachable()) != 0) {
+                savePublished(frame);
+            }
+        }
+    }
+
+    /** The call may have seen a task's change, which the task might not save for as long as it runs. */
+    private void savePublished(Frame reader) {
+        ResidentObject resident = reader.resident;
+        List<Frame> tasks;
+        try (var _ = local.loop.lock()) {
+            tasks = resident.frames.unsettled();
+            tasks.removeIf(task -> !task.hasPublished() || task.isInHold() || task.isDead() || task.parent() != null);
+        }
+        for (Frame task : tasks) {
+            if (!reader.isDead() && resident.maySave(reader)) {
+                saves.save(reader.segment, resident, new ForTask(task));
+                try (var _ = local.loop.lock()) {
+                    Causality.exchangeDepsOnExit(reader.segment, resident);
+                }
+            }
+        }
+    }
+
+    /** Saves the changes of a task outside any hold, in its stead. */
+    private final class ForTask implements Saves.Kind {
+        private final Frame task;
+
+        ForTask(Frame task) {
+            this.task = task;
+        }
+
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            Snapshots.freeze(saver, resident);
+            try (var _ = local.loop.lock()) {
+                if (!resident.frames.contains(task) || task.isDead()) {
+                    return Objects.requireNonNull(resident.state());
+                }
+            }
+            return new WithoutMonitor(task).byTheRule(saver, resident);
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {}
+    }
+
+    /** Saves what the group's tasks have changed as a call without the monitor would, since one of them is about to tell. */
+    public void saveTasksWrites(ThreadSegment task, ResidentObject resident, TaskGroup group) {
+        if (resident.maySave(task)) {
+            saves.save(task, resident, new Told(group));
+            try (var _ = local.loop.lock()) {
+                Causality.exchangeDepsOnExit(task, resident);
+            }
+        }
+    }
+
+    private final class Told implements Saves.Kind {
+        private final TaskGroup group;
+
+        Told(TaskGroup group) {
+            this.group = group;
+        }
+
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            byte[] last = Objects.requireNonNull(resident.state());
+            Snapshots.freeze(saver, resident);
+            try (var _ = local.loop.lock()) {
+                if (resident.tasks() != group) {
+                    return last;
+                }
+                if (hasFailedHolder(resident)) {
+                    throw group.refusal();
+                }
+            }
+            ContainerUpdates.requireReadable(resident);
+            UnsavedChanges changes =
+                    new UnsavedChanges(resident, app.compare(Objects.requireNonNull(resident.body()), last));
+            return encodeOwn(saver, resident, changes, changes.ofTasks(group), changes.holdersOwnMarks(group));
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {}
+    }
+
+    /** Whether the frame has changed its object with no hold of its thread's groups, so that it will save. */
+    public boolean hasChanged(Frame frame) {
+        ResidentObject resident = frame.resident;
+        if (frame.touched() == 0 || (frame.group() != null && frame.isInHold()) || !resident.maySave(frame)) {
+            return false;
+        }
+        if (frame.changed() != 0) {
+            return true;
+        }
+        frame.segment.await(() -> Snapshots.claim(frame.segment, resident));
+        try {
+            Snapshots.freeze(frame.segment, resident);
+            return app.compare(frame.body(), Objects.requireNonNull(resident.state()))
+                            .differing(frame.touched())
+                    != 0;
+        } finally {
+            Snapshots.finish(resident);
         }
     }
 
@@ -233,7 +341,12 @@ public final class UnlockedWrites {
     private void save(Frame frame) {
         boolean clean = frame.log() != null ? isSurelyClean(frame) : (frame.touched() | frame.saving()) == 0;
         if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
-            saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
+            frame.awaitSave(true);
+            try {
+                saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
+            } finally {
+                frame.awaitSave(false);
+            }
             frame.markSaved();
         }
     }
@@ -256,18 +369,27 @@ public final class UnlockedWrites {
             if (values != null) {
                 Snapshots.thaw(resident);
                 byte[] state = app.compare(frame.body(), last).save(0, values);
-                cover(List.of(frame));
+                cover(resident, List.of(frame));
                 return state;
             }
             if (onlyRead(saver, resident, last)) {
                 return last;
             }
+            return byTheRule(saver, resident);
+        }
+
+        @Override
+        public boolean isNeedless() {
+            return frame.wasSavedByAnother();
+        }
+
+        byte[] byTheRule(ThreadSegment saver, ResidentObject resident) {
             Snapshots.freeze(saver, resident);
             long unreleased;
             try (var _ = local.loop.lock()) {
                 unreleased = resident.unreleased();
             }
-            return unreleased == 0 ? saves.whole(saver, resident) : besideHolder(resident, last);
+            return unreleased == 0 ? saves.whole(saver, resident) : besideHolder(saver, resident);
         }
 
         /** Whether all that the call has changed lies outside the state. If so, it is done with its save. */
@@ -282,7 +404,7 @@ public final class UnlockedWrites {
                     || changes.unreported(frame, Frame.ALL_FIELDS) != 0) {
                 return false;
             }
-            cover(List.of(frame));
+            cover(resident, List.of(frame));
             changes.stopWatchingHolderIfAlone(frame);
             return true;
         }
@@ -313,54 +435,68 @@ public final class UnlockedWrites {
             }
         }
 
-        private byte[] besideHolder(ResidentObject resident, byte[] last) {
+        private byte[] besideHolder(ThreadSegment saver, ResidentObject resident) {
             ContainerUpdates.requireReadable(resident);
-            UnsavedChanges changes = new UnsavedChanges(resident, app.compare(frame.body(), last));
-            UnsavedChanges.Unsaved own = changes.ofCallAndNeighbours(frame);
-            if (own.all() == 0) {
-                cover(own.frames());
-                return last;
-            }
-            long contested = changes.byHolder() & own.fields();
-            byte[] state;
-            if (contested == 0 && !own.buildsOnHolder()) {
-                ContainerUpdates.requireWhole(resident, changes.diff, own.all());
-                state = changes.diff.save(own.fields(), own.values());
-                cover(own.frames());
-            } else {
-                state = withHolders(resident, contested != 0 ? contested : own.all());
-            }
-            changes.stopWatchingHolderIfAlone(frame);
-            return state;
-        }
-
-        private byte[] withHolders(ResidentObject resident, long contested) {
-            ThreadSegment saver = frame.segment;
-            try (var _ = local.loop.lock()) {
-                if (resident.holder() != null && (resident.holder().death() != null || resident.holdIsVoid())) {
-                    saver.kill("it changed what a failed holder of " + resident.ref + " had changed");
-                } else if (resident.holder() != null) {
-                    saver.dependOn(resident.holder().inherited()); // as the holder's own save would
-                }
-            }
-            saver.checkAlive();
-            byte[] state = saves.whole(saver, resident);
-            app.savedWithHolder(frame.body(), contested);
-            try (var _ = local.loop.lock()) {
-                meters.savedWithHolder();
+            UnsavedChanges changes =
+                    new UnsavedChanges(resident, app.compare(frame.body(), Objects.requireNonNull(resident.state())));
+            UnsavedChanges.Unsaved own = changes.withNeighbours(changes.of(frame));
+            byte[] state = encodeOwn(saver, resident, changes, own, own.all() == 0 ? 0 : changes.byHolder());
+            if (frame.segment == saver) {
+                changes.stopWatchingHolderIfAlone(frame);
             }
             return state;
-        }
-
-        private void cover(List<Frame> frames) {
-            try (var _ = local.loop.lock()) {
-                frame.resident.frames.cover(frames);
-            }
         }
 
         @Override
         public void refused(ThreadSegment saver, ResidentObject resident) {
             restorer.undoCall(frame);
+        }
+    }
+
+    /** The last save with these changes, or the live state if they meet the holder's. */
+    private byte[] encodeOwn(
+            ThreadSegment saver,
+            ResidentObject resident,
+            UnsavedChanges changes,
+            UnsavedChanges.Unsaved own,
+            long holders) {
+        long contested = holders & own.fields();
+        if (contested != 0 || own.buildsOnHolder()) {
+            return withHolders(saver, resident, contested != 0 ? contested : own.all());
+        }
+        byte[] state = Objects.requireNonNull(resident.state());
+        if (own.all() != 0) {
+            ContainerUpdates.requireWhole(resident, changes.diff, own.all());
+            state = changes.diff.save(own.fields(), own.values());
+        }
+        cover(resident, own.frames());
+        return state;
+    }
+
+    private byte[] withHolders(ThreadSegment saver, ResidentObject resident, long contested) {
+        try (var _ = local.loop.lock()) {
+            if (hasFailedHolder(resident)) {
+                saver.kill("it changed what a failed holder of " + resident.ref + " had changed");
+            } else if (resident.holder() != null) {
+                saver.dependOn(resident.holder().inherited()); // as the holder's own save would
+            }
+        }
+        saver.checkAlive();
+        byte[] state = saves.whole(saver, resident);
+        app.savedWithHolder(Objects.requireNonNull(resident.body()), contested);
+        try (var _ = local.loop.lock()) {
+            meters.savedWithHolder();
+        }
+        return state;
+    }
+
+    private static boolean hasFailedHolder(ResidentObject resident) {
+        return resident.holder() != null && (resident.holder().death() != null || resident.holdIsVoid());
+    }
+
+    private void cover(ResidentObject resident, List<Frame> frames) {
+        try (var _ = local.loop.lock()) {
+            resident.frames.cover(frames);
         }
     }
 }

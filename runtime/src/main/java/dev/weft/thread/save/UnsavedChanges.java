@@ -7,12 +7,14 @@ import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.TaskGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,14 +78,42 @@ final class UnsavedChanges {
         return hold.changed() | hold.uncompared() | underWay;
     }
 
-    /** The frame's changes, with those of every call that has changed one of the same fields. */
-    Unsaved ofCallAndNeighbours(Frame frame) {
-        Unsaved all = of(frame);
+    /** What the group's tasks have changed. A field that the holder has not marked needs no report for that. */
+    Unsaved ofTasks(TaskGroup group) {
+        long holders = holdersOwnMarks(group);
+        long fields;
+        try (var _ = Objects.requireNonNull(resident.saver()).loop().lock()) {
+            fields = group.writes.tasksChanges() | (group.writes.tasksMarks() & ~holders);
+            for (Frame frame : frames) {
+                if (frame.group() == group && !frame.isHoldersOwn()) {
+                    fields |= frame.changed() | (frame.touched() & ~holders);
+                }
+            }
+        }
+        return withNeighbours(new Unsaved(List.of(), diff.sharing(diff.differing(fields)), Map.of(), false));
+    }
+
+    /** The marks of the holder and of its parallel streams, without those of its other tasks. */
+    long holdersOwnMarks(TaskGroup group) {
+        try (var _ = Objects.requireNonNull(resident.saver()).loop().lock()) {
+            long own = group.writes.holdersMarks();
+            for (Frame frame : resident.frames.all()) {
+                own |= frame.isInHold() && frame.isHoldersOwn() ? frame.touched() : 0;
+            }
+            return own;
+        }
+    }
+
+    /** These changes, with those of every call that has changed one of the same fields. */
+    Unsaved withNeighbours(Unsaved own) {
+        Unsaved all = own;
         if (all.all() == 0) {
             return all;
         }
-        List<Unsaved> others = new ArrayList<>(
-                calls().stream().filter(other -> other != frame).map(this::of).toList());
+        List<Unsaved> others = new ArrayList<>(calls().stream()
+                .filter(other -> !own.frames.contains(other))
+                .map(this::of)
+                .toList());
         for (int i = 0; i < others.size(); i++) {
             if ((others.get(i).all() & all.all()) != 0) {
                 all = join(all, others.remove(i));
@@ -212,14 +242,14 @@ final class UnsavedChanges {
     }
 
     /**
-     * The fields whose parts a task of the hold may have given to the JDK for input. No interrupt need end that call, and it
-     * fills an array with no barrier, so an undoing must leave the task with objects that are no longer parts.
+     * The fields whose parts these frames may have given to the JDK for input. No interrupt need end that call, and it
+     * fills an array with no barrier, so an undoing must leave their threads with objects that are no longer parts.
      */
-    long lentByTasks() {
+    long lentBy(Predicate<Frame> which) {
         long lent = 0;
         for (Frame frame : frames) {
             Thread thread = frame.segment.thread();
-            if (frame.group() != null && frame.isInHold() && thread != null && frame.segment != resident.saver()) {
+            if (which.test(frame) && thread != null && frame.segment != resident.saver()) {
                 boolean reads = Arrays.stream(thread.getStackTrace())
                         .map(StackTraceElement::getClassName)
                         .anyMatch(type -> type.matches("(java\\.(io|nio|net)|sun\\.nio)\\..*"));

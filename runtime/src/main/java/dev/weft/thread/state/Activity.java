@@ -14,7 +14,7 @@ import java.util.Objects;
  *
  * inactive  -> active       {@link #update}, after each step and each change of the innermost frame
  * active    -> inactive     the same
- * active    -> suspended    {@link #unmounted}
+ * active    -> suspended    {@link #unmounted}, {@link FrameSet#setAside}
  * suspended -> active       {@link #tryMount}, unless the object is frozen
  * </pre>
  *
@@ -22,7 +22,7 @@ import java.util.Objects;
  * written without the lock, by whoever runs the segment, and tell a saver that an active segment has stopped:
  *
  * <ul>
- *   <li>{@code mounted}: its virtual thread is on a carrier. It is never set while the segment is suspended, nor for one
+ *   <li>{@code mounted}: its virtual thread is on a carrier. It is not set for one
  *       of the application's own threads, which a saver must take to be running.
  *   <li>{@code keptOut}: its thread waits in {@link #keepOut}.
  * </ul>
@@ -69,17 +69,23 @@ final class Activity {
         return waited;
     }
 
+    static boolean isOffItsCarrier(ThreadSegment segment) {
+        return !segment.mounted && !segment.suspended && (segment.lifetime == null || !segment.lifetime.ordinary);
+    }
+
     static boolean tryMount(ThreadSegment segment) {
-        if (segment.suspended) {
-            if (mustKeepOut(segment)) {
-                return false;
-            }
+        if (segment.suspended && mustKeepOut(segment)) {
+            return false;
+        }
+        segment.mounted = true;
+        // A saver suspends a segment only under the lock, and only while the object is frozen.
+        boolean frozen = mustKeepOut(segment);
+        if (!frozen && segment.suspended) {
             try (var _ = segment.loop().lock()) {
                 Objects.requireNonNull(segment.activeIn).frames.resume(segment);
             }
         }
-        segment.mounted = true;
-        if (mustKeepOut(segment)) {
+        if (frozen || mustKeepOut(segment)) {
             unmounted(segment);
             return false;
         }

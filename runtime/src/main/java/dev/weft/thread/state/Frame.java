@@ -58,6 +58,14 @@ public final class Frame {
         void assigningUnseen(Frame frame, long fields);
     }
 
+    /** How far the save is that a frame's thread has asked for. Another thread's snapshot may do in its place. */
+    enum OwnSave {
+        NONE,
+        AWAITED,
+        CARRIED,
+        WRITTEN
+    }
+
     /** The set of all fields. */
     public static final long ALL_FIELDS = -1L;
 
@@ -109,6 +117,9 @@ public final class Frame {
     /** It has changes that may be unsaved, and the next holder must save them first. Under the lock. */
     boolean unsaved;
 
+    /** Its own thread sets the first two, and a saver the others, under the lock. */
+    volatile OwnSave ownSave = OwnSave.NONE;
+
     /** It is in its object's list. It joins when it turns unsettled, and leaves some time after. Under the lock. */
     boolean listed;
 
@@ -130,6 +141,12 @@ public final class Frame {
     /** The frame that waits for this one, if this runs one step of its parallel stream. */
     @Nullable
     Frame parent;
+
+    /** The fields in which the write barrier has admitted a change to a claimed part. */
+    private long admitted;
+
+    /** It is a task's, and has made a change since it last saved that other threads can poll for. */
+    private volatile boolean published;
 
     /** Whether the steps of its parallel streams may still leave their saves to it. */
     private boolean takesSteps;
@@ -286,6 +303,36 @@ public final class Frame {
     public void fill(long fields) {
         approach(fields);
         filled |= fields;
+    }
+
+    /** Its code is about to change a part of these fields. */
+    public void admit(long fields) {
+        reach(fields);
+        if (segment != null && (admitted & fields) != fields) {
+            admitted |= fields;
+        }
+    }
+
+    /** The fields that it is known to have changed, if the body's parts are claimed. */
+    public long changed() {
+        return written | filled | admitted;
+    }
+
+    /** It runs a task, which is about to store into a volatile field or a concurrent part of the state. */
+    public void publish() {
+        if (!published) {
+            resident.frames.anyPublished = true;
+            published = true;
+        }
+    }
+
+    public boolean hasPublished() {
+        return published;
+    }
+
+    /** For a frame in the hold: whether it is the holder's, or a step of the holder's parallel stream. */
+    public boolean isHoldersOwn() {
+        return resident.holder == segment || (parent != null && parent.isHoldersOwn());
     }
 
     private void approach(long fields) {
@@ -462,12 +509,25 @@ public final class Frame {
         return group != null && group.state == TaskGroup.State.UNDONE;
     }
 
+    /** Its code stands still meanwhile. */
+    public void awaitSave(boolean waits) {
+        ownSave = waits ? OwnSave.AWAITED : OwnSave.NONE;
+    }
+
+    public boolean wasSavedByAnother() {
+        return ownSave == OwnSave.WRITTEN;
+    }
+
     /** For the frame's own thread. */
     public void markSaved() {
         aliased |= reached;
         written = 0;
         reached = 0;
         filled = 0;
+        admitted = 0;
+        if (published) {
+            published = false;
+        }
     }
 
     /**
@@ -483,14 +543,14 @@ public final class Frame {
         }
     }
 
-    /** Under the lock, for the frame's own thread. From now on its marks count again. */
+    /** Under the lock, for the frame's own thread or while that is stopped. From now on its marks count again. */
     public void unwatch() {
         ChangeLog ended = log;
         if (ended != null) {
             owed |= ended.isEmpty() ? 0 : touched() | ended.assigned();
             log = null;
             resident.frames.watched--;
-            WriteBarrier.disarm(Thread.currentThread());
+            WriteBarrier.disarm(Objects.requireNonNull(segment.thread));
         }
     }
 
@@ -560,6 +620,11 @@ public final class Frame {
 
     public boolean isUnsaved() {
         return unsaved;
+    }
+
+    /** Under the lock. */
+    public boolean isSetAside() {
+        return segment.suspended;
     }
 
     public boolean isPaused() {

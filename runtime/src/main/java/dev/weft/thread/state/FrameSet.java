@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * may be running, so that a save need not look at the others. Guarded by the loop lock.
  */
 public final class FrameSet {
+    /** With more active threads than this, those that are parked are {@linkplain #setAside set aside} at each save. */
+    private static final int CROWD = 256;
+
     /** The newest frame. The others follow through {@link Frame#next}. */
     @Nullable
     Frame first;
@@ -26,6 +29,9 @@ public final class FrameSet {
     /** How many segments are active in the object but {@linkplain #suspend left out} of that list. */
     private int suspended;
 
+    /** How many are in that list. */
+    private int activeCount;
+
     /** Null until a frame is {@link #list listed}. */
     private @Nullable LinkedHashSet<Frame> listed;
 
@@ -40,6 +46,13 @@ public final class FrameSet {
 
     /** The save under way has the changes of some frames; see {@link #cover}. */
     boolean covering;
+
+    /** Whether a task's frame has ever {@linkplain Frame#publish published} a change. It is set without the lock. */
+    volatile boolean anyPublished;
+
+    public boolean anyPublished() {
+        return anyPublished;
+    }
 
     void add(Frame frame) {
         frame.next = first;
@@ -73,6 +86,7 @@ public final class FrameSet {
             active.previousActive = segment;
         }
         active = segment;
+        activeCount++;
     }
 
     /**
@@ -100,6 +114,7 @@ public final class FrameSet {
             suspended--;
             return;
         }
+        activeCount--;
         if (segment.previousActive == null) {
             active = segment.nextActive;
         } else {
@@ -180,6 +195,9 @@ public final class FrameSet {
             boolean clean = log != null ? log.isEmpty() : frame.paused && !frame.unsaved;
             frame.saving |= frame.owed | (clean ? 0 : frame.touched()) | (log == null ? 0 : log.assigned());
             frame.owed = 0;
+            if (frame.ownSave == Frame.OwnSave.AWAITED && frame.segment.isBlocked() && frame.saving != 0) {
+                frame.ownSave = Frame.OwnSave.CARRIED;
+            }
             if (frame.saving != 0) {
                 list(frame);
             }
@@ -192,6 +210,32 @@ public final class FrameSet {
         }
     }
 
+    public boolean isCrowded() {
+        return activeCount > CROWD;
+    }
+
+    /**
+     * Follows {@link #cover} of a whole save, while the object is frozen. Later saves pass over each parked call until it runs
+     * again, or N calls would cost N squared. It is no longer watched, so beside a holder its marks count as changes.
+     */
+    public void setAside(List<Frame> covered) {
+        for (Frame frame : covered) {
+            ThreadSegment segment = frame.segment;
+            if (Activity.isOffItsCarrier(segment)
+                    && segment.frame == frame
+                    && segment.activeIn == frame.resident
+                    && segment != frame.resident.saver
+                    && frame.group == null
+                    && frame.update == null
+                    && !frame.isVisiting()
+                    && !frame.isInHold()) {
+                frame.unwatch();
+                setUnsaved(frame, false);
+                suspend(segment);
+            }
+        }
+    }
+
     /** The save that {@link #cover} began is over. Unless it was written, the frames owe their changes again. */
     public void uncover(boolean written) {
         covering = false;
@@ -199,6 +243,9 @@ public final class FrameSet {
             if (!written && frame.saving != 0) {
                 frame.owed |= frame.saving;
                 setUnsaved(frame, true);
+            }
+            if (frame.ownSave == Frame.OwnSave.CARRIED) {
+                frame.ownSave = written ? Frame.OwnSave.WRITTEN : Frame.OwnSave.AWAITED;
             }
             frame.saving = 0;
         }

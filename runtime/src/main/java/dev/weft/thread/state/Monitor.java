@@ -99,6 +99,7 @@ public abstract class Monitor {
     public final void holdUndone() {
         heldTouched = 0;
         sharedHold = null;
+        token = 0; // the old one names a hold that is void
         holdIsVoid = false;
     }
 

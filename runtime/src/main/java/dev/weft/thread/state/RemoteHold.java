@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.state.TaskGroup.Name;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public final class RemoteHold {
     /** The groups that are open, the newest last. Only the holder's thread uses these two. */
     private final List<TaskGroup> groups = new ArrayList<>(0);
 
-    /** Whether the newest has the hold's present token. */
+    /** Whether the newest is known to have the hold's present token. */
     private boolean current;
 
     private RemoteHold(Ref ref, ThreadSegment holder) {
@@ -38,10 +39,20 @@ public final class RemoteHold {
     public TaskGroup tasks(ToLongFunction<Ref> askForToken) {
         if (!current) {
             long token = askForToken.applyAsLong(ref);
-            groups.add(new TaskGroup(ref, new Name(holder.id, token, holder), false));
+            if (groups.isEmpty()
+                    || Objects.requireNonNull(groups.getLast().remote).token() != token) {
+                groups.add(new TaskGroup(ref, new Name(holder.id, token, holder), false));
+            }
             current = true;
         }
         return groups.getLast();
+    }
+
+    /** The segment has made a call, in which it may have waited on one of these monitors and so got a new token. */
+    public static void called(ThreadSegment segment) {
+        for (RemoteHold hold = segment.monitors.remoteHolds; hold != null; hold = hold.outer) {
+            hold.current = false;
+        }
     }
 
     /**

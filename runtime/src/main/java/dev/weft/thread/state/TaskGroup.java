@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.change.TaskWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -45,6 +46,8 @@ public final class TaskGroup {
 
     volatile State state = State.OPEN;
 
+    public final TaskWrites writes = new TaskWrites();
+
     /** Null in the object's own process. */
     public final @Nullable Name remote;
 
@@ -54,6 +57,41 @@ public final class TaskGroup {
     /** One Java thread's groups. */
     public static final class Member {
         private List<TaskGroup> groups = List.of();
+
+        /** It runs a step of a holder's own parallel stream, which speaks as the holder does. */
+        private boolean quiet;
+
+        /** It is having its groups' writes saved. */
+        private boolean telling;
+
+        public boolean isQuiet() {
+            return quiet;
+        }
+
+        public void setQuiet(boolean isStep) {
+            quiet = isStep;
+        }
+
+        public boolean isTelling() {
+            return telling;
+        }
+
+        public void setTelling(boolean underWay) {
+            telling = underWay;
+        }
+
+        /** Whether it must have writes saved, or be told of their undoing, before it signals from this frame. */
+        public boolean hasUntold(@Nullable Frame innermost) {
+            if (quiet || telling || groups.isEmpty()) {
+                return false;
+            }
+            for (Frame frame = innermost; frame != null; frame = frame.outer) {
+                if (frame.group != null && frame.group.state == State.OPEN && frame.touched() != 0) {
+                    frame.group.writes.mayHaveWritten();
+                }
+            }
+            return groups.stream().anyMatch(TaskGroup::hasUntold);
+        }
 
         public List<TaskGroup> groups() {
             return groups;
@@ -91,13 +129,14 @@ public final class TaskGroup {
             return frame.group == null || frame.group.state == State.RELEASED;
         }
 
-        /** Leaves the holds that are open, with its frames from this one outwards. What it has written stays theirs. */
+        /** Leaves the holds that are open, with its frames from this one outwards. */
         public void leaveHolds(@Nullable Frame innermost) {
             groups = groups.stream().filter(group -> !group.mayBeLeft()).toList();
             for (Frame frame = innermost; frame != null && frame.segment != null; frame = frame.outer) {
                 try (var _ = frame.segment.loop().lock()) {
                     if (frame.group != null && frame.group.mayBeLeft()) {
                         frame.resident.heldTouched |= frame.touched();
+                        frame.group.writes.addTasks(frame.touched(), frame.changed());
                         frame.group = null;
                     }
                 }
@@ -158,16 +197,45 @@ public final class TaskGroup {
     }
 
     /** Runs a call that has come from a task of those groups. */
-    public static byte[] serve(List<TaskGroup> groups, Supplier<byte[]> call) {
+    public static byte[] serve(List<TaskGroup> groups, boolean quiet, Supplier<byte[]> call) {
         Member member = member();
         List<TaskGroup> before = member.groups;
+        boolean wasQuiet = member.quiet;
         member.join(groups);
+        member.quiet = quiet;
         count(1);
         try {
             return call.get();
         } finally {
             count(-1);
             member.groups = before;
+            member.quiet = wasQuiet;
+        }
+    }
+
+    /** Whether it is a hold's that has not been released. Its tasks' calls then name it. */
+    public boolean isUnreleased() {
+        return !constructs && state != State.RELEASED;
+    }
+
+    public boolean hasUntold() {
+        return isUnreleased() && writes.anyUnsaved();
+    }
+
+    /** Under the lock: the frame ends. */
+    public static void left(Frame frame) {
+        TaskGroup group = frame.resident.tasks;
+        if (frame.group != null && frame.isDead()) {
+            frame.group.writes.warn();
+        }
+        if (group == null || !frame.isInHold()) {
+            return;
+        }
+        if (frame.isHoldersOwn()) {
+            group.writes.addHolders(frame.touched());
+        } else if (frame.touched() != 0) {
+            group.writes.addTasks(frame.touched(), frame.changed());
+            group.writes.mayHaveWritten();
         }
     }
 
@@ -216,6 +284,7 @@ public final class TaskGroup {
     public static TaskGroup of(ResidentObject resident) {
         if (resident.tasks == null) {
             resident.tasks = new TaskGroup(resident.ref, null, false);
+            resident.tasks.writes.addHolders(resident.heldTouched);
         }
         return resident.tasks;
     }
@@ -252,7 +321,9 @@ public final class TaskGroup {
         }
     }
 
+    /** For the calling thread to throw. */
     public RefusedError refusal() {
+        writes.warn();
         return new RefusedError("This task was started under the monitor of " + ref + ", and that hold has been undone,"
                 + " so the task may no longer use the object. Start it again, or start it after the release.");
     }

@@ -14,7 +14,7 @@ import java.util.Set;
 final class CallSites {
     /** Classes whose methods reach the fields of their first argument. */
     private static final Set<String> REFLECTIVE = Names.words("""
-            java/lang/reflect/Field java/lang/invoke/VarHandle java/lang/invoke/MethodHandle sun/misc/Unsafe
+            java/lang/reflect/Field java/lang/invoke/VarHandle sun/misc/Unsafe
             java/util/concurrent/atomic/AtomicIntegerFieldUpdater java/util/concurrent/atomic/AtomicLongFieldUpdater
             java/util/concurrent/atomic/AtomicReferenceFieldUpdater""");
 

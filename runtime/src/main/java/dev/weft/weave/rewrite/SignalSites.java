@@ -2,30 +2,41 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.weave.analysis.JdkEffects;
 import dev.weft.weave.analysis.PrivateLocals;
+import dev.weft.weave.analysis.Purity;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Weaves the places where one method may tell another thread or the outside that it went on, which needs a lock, a
- * volatile field, a concurrent class or I/O. The releases of locks are woven elsewhere.
+ * Weaves the places where one method may tell another thread or the outside that it went on: a static, a volatile field, a
+ * concurrent class, and any call that {@link Purity} does not know to be harmless. The releases of locks are woven elsewhere.
  */
 final class SignalSites {
-    private static final Pattern CONCURRENT = Pattern.compile("java/util/concurrent/(atomic/Atomic\\w+|"
+    private static final Pattern CONCURRENT = Pattern.compile("java/util/concurrent/(atomic/\\w+|locks/StampedLock|"
             + "(?!TimeUnit|ThreadLocalRandom|Executors|Callable|ThreadFactory|\\w*Exception)[\\w$]+)");
-    private static final Pattern OUTPUT = Pattern.compile("""
-            java/io/(\\w*(OutputStream|Writer|PrintStream|DataOutput|Closeable)|File|RandomAccessFile|Console)|\
-            java/nio/channels/.*|java/nio/file/Files|java/net/(\\w*Socket|\\w*Connection|URL|http/(HttpClient|WebSocket))|\
-            java/sql/(Connection|\\w*Statement)|com/sun/net/httpserver/HttpExchange|java/lang/(IO|ProcessBuilder|System\\$Logger)|\
-            java/util/logging/Logger""");
 
-    private static final Set<String> THREAD_SIGNALS = Names.words("unpark interrupt start startVirtualThread");
+    /** The object may lead outside, or only to memory. */
+    private static final Pattern OUTPUT = Pattern.compile("java/(io/\\w+|lang/(Appendable|AutoCloseable))");
+
+    private static final Pattern TAKES_OUTPUT =
+            Pattern.compile("\\(.*Ljava/io/\\w*(OutputStream|Writer|PrintStream);.*\\).*");
+
+    /** These leave the JDK's plain classes, and tell nobody anything. */
+    private static final Pattern SILENT = Pattern.compile("""
+            java/lang/(\\w*ThreadLocal|ScopedValue.*|ref/\\w+)\\..*|java/lang/Thread.*\\.(get|is|of|name|daemon|<init>|unstarted).*|\
+            java/nio/(\\w*Buffer|ByteOrder)\\..*|java/security/MessageDigest\\..*|java/util/stream/.*|.*\\.parallel\\w*|\
+            java/io/(String|CharArray|ByteArray|Buffered|InputStreamReader)\\w*\\.<init>""");
+
+    /** These wait, take input, or hand work to a thread that is then a task too. */
+    private static final Pattern HANDS_ON = Pattern.compile("""
+            java/util/concurrent/(\\w*(Executor|Executors|Service|Future|Stage|Task|Action|Pool|Completer|Scope))\\.\
+            (?!complete|obtrude|cancel).*|java/(io|nio)/.*\\.(read.*|skip|available|lines|exists)""");
 
     private final WovenMethod site;
 
@@ -47,30 +58,46 @@ final class SignalSites {
     }
 
     private void call(int index, InvokeInstruction call) {
-        String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (name.equals(Names.CONSTRUCTOR)
-                || name.startsWith("is")
-                || (name.startsWith("get") && !name.startsWith("getAnd"))) {
+        String named = call.owner().asInternalName();
+        boolean constructs = name.equals(Names.CONSTRUCTOR);
+        String owner = !site.owner.hierarchy.isWoven(named)
+                ? named
+                : constructs ? null : site.owner.hierarchy.unwovenOwner(named, name);
+        if (owner == null || SILENT.matcher(owner + "." + name).matches()) {
             return;
         }
-        boolean output = OUTPUT.matcher(owner).matches();
-        boolean isStatic = call.opcode() == Opcode.INVOKESTATIC;
-        if ((THREAD_SIGNALS.contains(name) && owner.matches("java/lang/Thread.*|.*/LockSupport"))
-                || (output && isStatic)
-                || site.owner.purity.isNative(owner, name)) {
+        boolean hasReceiver = !constructs && call.opcode() != Opcode.INVOKESTATIC;
+        boolean isContainer = hasReceiver && isContainer(owner);
+        if (isContainer && CallSites.blocks(owner, name)) {
+            showReceiver(call, "listening");
+        }
+        if (HANDS_ON.matcher(owner + "." + name).matches() || TaskSites.spawns(site.owner.hierarchy, owner, name)) {
+            site.hook("pausing");
+        } else if (TAKES_OUTPUT.matcher(call.type().stringValue()).matches() && !constructs) {
             site.code.aconst_null();
             site.hook("publishing");
-        } else if (!isStatic
-                && (output
-                        || (isContainer(owner)
-                                && JdkEffects.changesReceiver(name)
-                                && !site.locals.isPrivate(index, 0)))) {
-            int[] slots = site.storeArguments(call.typeSymbol());
-            site.code.dup();
+        } else if (isContainer
+                ? signals(owner, name) && !site.locals.isPrivate(index, 0)
+                : hasReceiver && OUTPUT.matcher(owner).matches()) {
+            showReceiver(call, "publishing");
+        } else if (!isContainer
+                && site.owner.purity.exposes(owner, name, call.typeSymbol())
+                && !CallSites.blocks(owner, name)) {
+            site.code.aconst_null();
             site.hook("publishing");
-            site.loadArguments(call.typeSymbol(), slots);
         }
+    }
+
+    private static boolean signals(String container, String method) {
+        return JdkEffects.changesReceiver(method) || container.endsWith("/CyclicBarrier");
+    }
+
+    private void showReceiver(InvokeInstruction call, String hook) {
+        int[] slots = site.storeArguments(call.typeSymbol());
+        site.code.dup();
+        site.hook(hook);
+        site.loadArguments(call.typeSymbol(), slots);
     }
 
     /** Whether a value of this type may be concurrent. */
@@ -83,18 +110,23 @@ final class SignalSites {
 
     private void put(FieldInstruction access) {
         FieldInfo field = field(access);
-        if (field == null || isState(access) || site.isNamed(Names.CONSTRUCTOR)) {
+        if (field == null || field.is(ClassFile.ACC_SYNTHETIC)) {
             return;
         }
-        if (field.is(ClassFile.ACC_VOLATILE)) {
+        if (access.opcode() == Opcode.PUTSTATIC) {
             site.code.aconst_null();
             site.hook("publishing");
+        } else if (field.is(ClassFile.ACC_VOLATILE) && !site.isNamed(Names.CONSTRUCTOR)) {
+            if (TypeKind.from(access.typeSymbol()).slotSize() == 2) {
+                site.code.dup2_x1().pop2().dup_x2();
+            } else {
+                site.code.dup2().pop();
+            }
+            if (!field.isState() && site.owner.hierarchy.isShareable(field.owner())) {
+                site.code.pop().aconst_null(); // no reader's save would follow a transient field
+            }
+            site.hook("publishingIn");
         }
-    }
-
-    private boolean isState(FieldInstruction access) {
-        FieldInfo field = field(access);
-        return field != null && field.isState() && site.owner.hierarchy.isShareable(field.owner());
     }
 
     private @Nullable FieldInfo field(FieldInstruction access) {

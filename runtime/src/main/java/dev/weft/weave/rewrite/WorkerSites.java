@@ -28,6 +28,9 @@ final class WorkerSites {
     private static final Pattern FUNCTION =
             Pattern.compile("java/(lang/Runnable|util/concurrent/Callable|util/function/\\w+)");
     private static final Pattern CONCURRENT_QUEUE = Pattern.compile("java/util/concurrent/\\w*(Queue|Deque)");
+    private static final Pattern SIGNAL = Pattern.compile("""
+            java/util/concurrent/(CountDownLatch|Semaphore|CyclicBarrier|Phaser|Exchanger|CompletableFuture|\
+            Concurrent\\w+(Map|Set)|CopyOnWrite\\w+|atomic/\\w+|locks/ReentrantLock)""");
     private static final Set<String> TAKING = Names.words("""
             take takeFirst takeLast poll pollFirst pollLast pollFirstEntry pollLastEntry peek peekFirst peekLast element
             remove removeFirst removeLast pop drainTo removeAll clear getAndSet exchange""");
@@ -132,7 +135,7 @@ final class WorkerSites {
             }
             case InvokeInstruction call
             when call.name().equalsString(Names.CONSTRUCTOR) && isNoted(index, call) ->
-                site.hook(isQueue(call) ? "madeQueue" : "made");
+                site.hook(isConcurrent(call) ? "madeConcurrent" : "made");
             case InvokeInstruction call when receiver >= 0 -> took(true, isShared(index, call));
             case FieldInstruction _ when receiver >= 0 -> took(true, true);
             case null, default -> {}
@@ -209,13 +212,28 @@ final class WorkerSites {
         String owner = call.owner().asInternalName();
         Hierarchy hierarchy = site.owner.hierarchy;
         return !site.operands.input(index, 0).isThis
-                && (isQueue(call)
+                && (isConcurrent(call)
                         || hierarchy.isSubtype(owner, "java/lang/Runnable")
                         || hierarchy.isSubtype(owner, "java/util/concurrent/Callable"));
     }
 
-    private boolean isQueue(InvokeInstruction call) {
-        return CONCURRENT_QUEUE.matcher(call.owner().asInternalName()).matches() && isApplications();
+    private boolean isConcurrent(InvokeInstruction call) {
+        String type = call.owner().asInternalName();
+        return (CONCURRENT_QUEUE.matcher(type).matches()
+                        || (SIGNAL.matcher(type).matches() && makesClosures()))
+                && isApplications();
+    }
+
+    /** Most atomics and maps are made for the state, in methods that start nothing. */
+    private boolean makesClosures() {
+        return site.listing.elements.stream()
+                .anyMatch(element ->
+                        (element instanceof InvokeDynamicInstruction lambda && LambdaSites.target(lambda) != null)
+                                || (element instanceof InvokeInstruction call
+                                        && TaskSites.spawns(
+                                                site.owner.hierarchy,
+                                                call.owner().asInternalName(),
+                                                call.name().stringValue())));
     }
 
     private boolean isApplications() {

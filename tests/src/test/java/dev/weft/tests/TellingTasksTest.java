@@ -1,0 +1,496 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Formatter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.StampedLock;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A task's write is saved before anything outside its hold can learn of it. One that only its holder knows of is not. */
+@OnCluster
+class TellingTasksTest {
+    private static final ExecutorService POOL =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
+    /** What belongs to the process. */
+    static final class Local {
+        static final PrintStream OUT = new PrintStream(OutputStream.nullOutputStream(), true, UTF_8);
+        static final Local ONE = new Local();
+        static final StampedLock STAMPED = new StampedLock();
+        static final CountDownLatch LATCH = new CountDownLatch(Integer.MAX_VALUE);
+        static final Map<String, Object> ALL = new ConcurrentHashMap<>();
+        static volatile int done;
+        volatile long count;
+    }
+
+    enum Signal {
+        /** review/05 */
+        VOLATILE_STATIC,
+        VOLATILE_FIELD,
+        VAR_HANDLE,
+        LATCH,
+        MONITOR,
+        STAMPED_LOCK,
+        APPENDABLE,
+        FORMATTER,
+        LOCKED_WRITE_ELSEWHERE,
+        FREE_WRITE_ELSEWHERE,
+        OUTPUT_ELSEWHERE,
+        // The rest tell nobody but the holder.
+        NONE,
+        HOLDERS_LATCH,
+        READ_ELSEWHERE,
+        OUTPUT_BEFORE_THE_WRITE,
+        OUTPUT_IN_A_STREAM;
+
+        boolean tells() {
+            return compareTo(NONE) < 0;
+        }
+
+        void give(Notes notes) throws Exception {
+            switch (this) {
+                case VOLATILE_STATIC -> Local.done = 1;
+                case VOLATILE_FIELD -> Local.ONE.count = 1;
+                case VAR_HANDLE ->
+                    MethodHandles.lookup()
+                            .findVarHandle(Local.class, "count", long.class)
+                            .set(Local.ONE, 1L);
+                case LATCH -> Local.LATCH.countDown();
+                case MONITOR -> {
+                    synchronized (Local.ONE) {
+                        Local.ONE.notifyAll();
+                    }
+                }
+                case STAMPED_LOCK -> Local.STAMPED.unlockWrite(Local.STAMPED.writeLock());
+                case APPENDABLE -> ((Appendable) Local.OUT).append("done");
+                case FORMATTER -> new Formatter(Local.OUT).format("done");
+                case LOCKED_WRITE_ELSEWHERE -> notes.addLocked();
+                case FREE_WRITE_ELSEWHERE -> notes.add();
+                case OUTPUT_ELSEWHERE -> notes.print();
+                case READ_ELSEWHERE -> notes.read();
+                default -> {}
+            }
+        }
+    }
+
+    @Shared
+    static class Notes {
+        private final List<String> all = new ArrayList<>();
+
+        synchronized void addLocked() {
+            all.add("done");
+        }
+
+        void add() {
+            all.add("done");
+        }
+
+        void print() {
+            Local.OUT.println("done");
+        }
+
+        String read() {
+            return all.toString();
+        }
+    }
+
+    @Shared
+    static class Yard {
+        private final List<String> legs = new ArrayList<>();
+        private final List<String> jobs = new ArrayList<>();
+        private final Map<String, String> status = new ConcurrentHashMap<>();
+        private final byte[] text = new byte[2];
+        private volatile boolean done;
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        void begin() {
+            legs.add("half");
+        }
+
+        void book() {
+            jobs.add("job");
+        }
+
+        int countLegs() {
+            return legs.toString().length();
+        }
+
+        void spoil() {
+            spoiler = new ThreadLocal<>();
+        }
+
+        synchronized void hold(Signal signal, Notes notes) throws Exception {
+            work(this, signal, notes);
+        }
+
+        /** The worker never ends, and blocks where no hook is. */
+        void startWorker(int way) {
+            POOL.execute(() -> {
+                Future<?> never = new FutureTask<>(() -> null);
+                Runnable block = blocker(never);
+                jobs.add("job");
+                if (way == 0) {
+                    done = true;
+                } else {
+                    status.put("job", "done");
+                }
+                block.run();
+            });
+        }
+
+        boolean isDone() {
+            return done || status.get("job") != null;
+        }
+
+        synchronized void firstToSubmit() throws Exception {
+            begin();
+            ((ExecutorService) Local.ALL.get(Weft.keyOf(this))).submit(() -> {}).get();
+            spoil();
+        }
+
+        synchronized void startRead(boolean entersFirst) throws Exception {
+            try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                Local.ALL.put(Weft.keyOf(this), new Socket(server.getInetAddress(), server.getLocalPort()));
+                InputStream in = server.accept().getInputStream();
+                byte[] into = text;
+                Thread reader = Thread.ofPlatform()
+                        .daemon()
+                        .start(new FutureTask<>(entersFirst ? () -> in.readNBytes(text, 0, 2) : reading(in, into)));
+                Local.ALL.put(Weft.keyOf(this) + " reader", reader);
+                while (!Arrays.toString(reader.getStackTrace()).contains("readNBytes")) {
+                    Thread.sleep(1);
+                }
+            }
+            spoil();
+        }
+
+        synchronized void waitBriefly() throws InterruptedException {
+            for (int i = 0; i < 2; i++) {
+                wait(1);
+            }
+        }
+
+        synchronized void setText() {
+            Arrays.fill(text, (byte) 7);
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized String show() {
+            return legs + " " + jobs;
+        }
+
+        synchronized String text() {
+            return Arrays.toString(text);
+        }
+    }
+
+    private static Callable<Integer> reading(InputStream in, byte[] into) {
+        return () -> in.readNBytes(into, 0, 2);
+    }
+
+    private static Runnable blocker(Future<?> never) {
+        try {
+            var get = MethodHandles.lookup().unreflect(Future.class.getMethod("get"));
+            return MethodHandleProxies.asInterfaceInstance(Runnable.class, get.bindTo(never));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** For a holder, which is then undone. */
+    private static void work(Yard yard, Signal signal, Notes notes) throws Exception {
+        yard.begin();
+        CountDownLatch latch = new CountDownLatch(1);
+        AtomicInteger steps = new AtomicInteger();
+        if (signal == Signal.OUTPUT_IN_A_STREAM) {
+            IntStream.range(0, 64).parallel().forEach(_ -> {
+                if (steps.incrementAndGet() == 32) {
+                    yard.book();
+                }
+                Local.OUT.println("step");
+            });
+        } else {
+            POOL.submit(() -> {
+                        yard.countLegs();
+                        if (signal == Signal.OUTPUT_BEFORE_THE_WRITE) {
+                            Local.OUT.println("starting");
+                        }
+                        yard.book();
+                        signal.give(notes);
+                        if (signal == Signal.HOLDERS_LATCH) {
+                            steps.incrementAndGet();
+                            latch.countDown();
+                        }
+                        return null;
+                    })
+                    .get();
+        }
+        yard.spoil();
+    }
+
+    private final String tag = "{" + UUID.randomUUID() + "}";
+
+    private Yard fresh() {
+        return Weft.get(Yard.class, tag + UUID.randomUUID());
+    }
+
+    @Test
+    void whatATaskHasToldOfOutlivesItsHoldAndNothingElseDoes() throws Exception {
+        Map<String, Yard> yards = new TreeMap<>();
+        Map<String, String> expected = new TreeMap<>();
+        for (Signal signal : Signal.values()) {
+            Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
+            Yard local = fresh();
+            assertThatThrownBy(() -> local.hold(signal, notes)).hasMessageContaining("Yard.spoiler");
+            Yard remote = fresh();
+            assertThatThrownBy(() -> {
+                        synchronized (remote) {
+                            work(remote, signal, notes);
+                        }
+                    })
+                    .hasMessageContaining("Yard.spoiler");
+            yards.putAll(Map.of(signal.name(), local, signal + " in a block", remote));
+            yards.keySet().forEach(name -> expected.putIfAbsent(name, signal.tells() ? "[] [job]" : "[] []"));
+        }
+        Map<String, String> found = new TreeMap<>();
+        yards.forEach((name, yard) -> found.put(name, yard.show()));
+        assertThat(found).containsExactlyEntriesOf(expected);
+        Faults.kill(fresh().node());
+        for (var each : yards.entrySet()) {
+            assertThat(retrying(each.getValue()::show)).isEqualTo(expected.get(each.getKey()));
+        }
+    }
+
+    @Test
+    void aTaskCannotTellOfAWriteThatHasBeenUndone() throws Exception {
+        Yard yard = fresh();
+        CompletableFuture<Void> undone = new CompletableFuture<>();
+        List<Future<?>> tasks = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    synchronized (yard) {
+                        CountDownLatch booked = new CountDownLatch(1);
+                        tasks.add(POOL.submit(() -> {
+                            yard.book();
+                            booked.countDown();
+                            undone.join();
+                            Local.OUT.println("booked");
+                        }));
+                        booked.await();
+                        yard.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        undone.complete(null);
+        assertThatThrownBy(tasks.getFirst()::get).hasCauseInstanceOf(RefusedError.class);
+        assertThat(yard.show()).isEqualTo("[] []");
+    }
+
+    /** core/03 */
+    @Test
+    void aBlocksTasksAreUndoneAlsoAfterAWaitInAMethod() {
+        Yard yard = fresh();
+        assertThatThrownBy(() -> {
+                    synchronized (yard) {
+                        POOL.submit(yard::book).get();
+                        yard.waitBriefly();
+                        yard.begin();
+                        POOL.submit(yard::book).get();
+                        yard.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        assertThat(yard.show()).isEqualTo("[] [job]");
+    }
+
+    /** A call that changes the holder's own field saves the object whole. */
+    @Test
+    @KnownBug("half-a-hold")
+    void noPartOfAFailedHoldStays() {
+        Yard yard = fresh();
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        Future<?> stranger = POOL.submit(() -> {
+            begun.join();
+            yard.book();
+        });
+        assertThatThrownBy(() -> {
+                    synchronized (yard) {
+                        yard.begin();
+                        yard.book();
+                        begun.complete(null);
+                        stranger.get();
+                        yard.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        assertThat(yard.show()).isEqualTo("[] [job]");
+    }
+
+    /** A task that takes from a queue which other threads can fill has left its hold, even if only the holder filled it. */
+    @Test
+    @KnownBug("task-outlives-its-hold")
+    void aTaskThatOnlyServesItsHolderIsUndone() {
+        Yard yard = fresh();
+        BlockingQueue<String> orders = new LinkedBlockingQueue<>();
+        assertThatThrownBy(() -> {
+                    synchronized (yard) {
+                        orders.add("book");
+                        POOL.submit(() -> {
+                                    if (orders.take().equals("book")) {
+                                        yard.book();
+                                    }
+                                    return null;
+                                })
+                                .get();
+                        yard.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        assertThat(yard.show()).isEqualTo("[] []");
+    }
+
+    /** The holder's own latch is taken to reach nobody else until another thread uses it. */
+    @Test
+    @KnownBug("signal-passed-on")
+    void aWriteStaysIfTheHolderPassesItsTasksSignalOn() {
+        Yard yard = fresh();
+        CompletableFuture<CountDownLatch> passed = new CompletableFuture<>();
+        Future<Long> stranger = POOL.submit(() -> passed.join().getCount());
+        assertThatThrownBy(() -> {
+                    synchronized (yard) {
+                        CountDownLatch booked = new CountDownLatch(1);
+                        POOL.submit(() -> {
+                                    yard.book();
+                                    booked.countDown();
+                                })
+                                .get();
+                        passed.complete(booked);
+                        assertThat(stranger.get()).isZero();
+                        yard.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        assertThat(yard.show()).isEqualTo("[] [job]");
+    }
+
+    /** core/09 */
+    @Test
+    void aBlockCanStartTasksAfterItsWaitWasRefused() throws Exception {
+        Yard yard = fresh();
+        synchronized (yard) {
+            POOL.submit(yard::begin).get();
+            yard.spoil();
+            assertThatThrownBy(yard::waitBriefly).hasMessageContaining("Yard.spoiler");
+            POOL.submit(yard::book).get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
+        }
+        assertThat(yard.show()).isEqualTo("[] [job]");
+    }
+
+    /** state/08 */
+    @Test
+    void aReaderThatSeesAWorkersSignalInTheStateSavesItsWork() throws Exception {
+        List<Yard> yards = List.of(fresh(), fresh());
+        for (int way = 0; way < yards.size(); way++) {
+            yards.get(way).startWorker(way);
+            while (!yards.get(way).isDone()) {
+                Thread.sleep(1);
+            }
+        }
+        Faults.kill(fresh().node());
+        assertThat(retrying(() -> yards.stream().map(Yard::show).toList())).containsOnly("[] [job]");
+    }
+
+    /** leads/05 */
+    @Test
+    void aPoolsWorkerBelongsToNoHoldWhateverItsFactoryWrapsItIn() throws Exception {
+        Yard yard = fresh();
+        String key = Weft.keyOf(yard);
+        Box beside = Weft.get(Box.class, tag);
+        beside.call(() ->
+                Local.ALL.put(key, Executors.newFixedThreadPool(1, worker -> new Thread(() -> worker.run()))));
+        assertThatThrownBy(yard::firstToSubmit).hasMessageContaining("Yard.spoiler");
+        beside.call(() -> {
+            // The JDK hands this job over, as its HTTP server does.
+            Runnable job = MethodHandleProxies.asInterfaceInstance(
+                    Runnable.class,
+                    MethodHandles.lookup()
+                            .unreflect(Yard.class.getDeclaredMethod("book"))
+                            .bindTo(yard));
+            var submit = MethodHandles.lookup().unreflect(ExecutorService.class.getMethod("submit", Runnable.class));
+            return ((Future<?>) submit(submit, Local.ALL.get(key), job)).get();
+        });
+        assertThat(yard.show()).isEqualTo("[] [job]");
+    }
+
+    private static Object submit(MethodHandle submit, Object pool, Runnable job) {
+        try {
+            return submit.invoke(pool, job);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** leads/06 */
+    @Test
+    void aReadThatOutlastsItsHoldDoesNotReachTheState() throws Exception {
+        for (boolean entersFirst : new boolean[] {true, false}) {
+            Yard yard = fresh();
+            String key = Weft.keyOf(yard);
+            assertThatThrownBy(() -> yard.startRead(entersFirst)).hasMessageContaining("Yard.spoiler");
+            yard.setText();
+            Weft.get(Box.class, tag).call(() -> answer(key));
+            assertThat(yard.text()).isEqualTo("[7, 7]");
+        }
+    }
+
+    private static boolean answer(String key) throws IOException, InterruptedException {
+        try (Socket server = (Socket) Local.ALL.get(key)) {
+            server.getOutputStream().write(new byte[] {1, 1});
+            return ((Thread) Local.ALL.get(key + " reader")).join(EVENTUALLY);
+        }
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.weave;
 
+import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.weave.hierarchy.ClassPath;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,8 @@ public record AppCode(ClassLoader loader, String digest) {
     /** Reads the jars (or folders of jars or classes). One that is missing or broken is an IllegalArgumentException. */
     public static AppCode load(List<Path> jars) {
         ClassPath classPath = ClassPath.ofApplication(jars);
-        return new AppCode(AppLoader.weaving(classPath), classPath.digest());
+        AppCode code = new AppCode(AppLoader.weaving(classPath), classPath.digest());
+        CodeHashes.declare(code.loader, code.digest);
+        return code;
     }
 }

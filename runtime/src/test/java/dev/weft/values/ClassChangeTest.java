@@ -369,6 +369,13 @@ class ClassChangeTest {
                 .isEqualTo("Job[id=1]");
     }
 
+    @Test
+    void aSortedCollectionFollowsAnEditOfItsKeysOrder() throws Exception {
+        String members = "enum Mode { %s } TreeSet<Mode> modes = new TreeSet<>(List.of(Mode.values()));";
+        assertThat(opened(members.formatted("SEA, AIR, RAIL"), members.formatted("RAIL, SEA, AIR"), "modes"))
+                .isEqualTo("[RAIL, SEA, AIR]");
+    }
+
     /** leads/12 */
     @Test
     void anAddedFieldFindsWhatItReadsReady() throws Exception {

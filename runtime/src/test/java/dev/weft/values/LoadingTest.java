@@ -160,7 +160,7 @@ class LoadingTest {
 
     /** field/02 */
     @Test
-    void keysThatThrowOrTieStayWhereTheyWere() {
+    void keysThatThrowTieOrHaveChangedStayWhereTheyWere() {
         List<Supplier<Collection<Stop>>> collections = List.of(
                 TreeSet::new,
                 Agenda::new,
@@ -173,8 +173,8 @@ class LoadingTest {
             Collection<Stop> collection = filled(empty.get(), stops);
             stops.get(0).name = null;
             assertThat(reloaded(collection)).hasToString(collection.toString());
-            stops.get(0).name = "d";
-            if (!(collection instanceof HashSet)) {
+            for (String name : collection instanceof HashSet ? List.of("z") : List.of("d", "z", "")) {
+                stops.get(0).name = name;
                 assertThat(reloaded(collection)).hasToString(collection.toString());
             }
         }
@@ -270,9 +270,20 @@ class LoadingTest {
         byte[] state =
                 codecs.saveHolding(List.of(map, filled(new PriorityQueue<>(new Edited()), List.of("a", "b", "c"))));
         Edited.sign = -1;
-        List<?> loaded = (List<?>) codecs.load(Codecs.Holder.class, state).held;
+        List<?> loaded =
+                (List<?>) codecs.load(Codecs.Holder.class, ofOtherCode(state, "TreeMap", "PriorityQueue")).held;
         assertThat(loaded.get(0)).hasToString("{c=3, b=2, a=1}");
         assertThat(((Queue<?>) loaded.get(1)).peek()).isEqualTo("c");
+    }
+
+    /** Changes the hash in the head that follows each of these types' descriptions. */
+    private static byte[] ofOtherCode(byte[] state, String... types) {
+        String text = new String(state, StandardCharsets.ISO_8859_1);
+        byte[] other = state.clone();
+        for (String type : types) {
+            other[text.indexOf(type) + type.length() + 1]++;
+        }
+        return other;
     }
 
     record ByKey() implements Comparator<Codecs.Depot> {
@@ -291,10 +302,8 @@ class LoadingTest {
         ByKey.sign = -1;
         assertThat(List.<Object>copyOf(keysOf(codecs.load(Codecs.Holder.class, state).held)))
                 .isEqualTo(depots);
-        String text = new String(state, StandardCharsets.ISO_8859_1);
-        state[text.indexOf("TreeSet") + "TreeSet".length() + 1]++; // the first byte of the head
-        assertThat(List.<Object>copyOf(keysOf(codecs.load(Codecs.Holder.class, state).held)))
-                .isEqualTo(depots.reversed());
+        Object edited = codecs.load(Codecs.Holder.class, ofOtherCode(state, "TreeSet")).held;
+        assertThat(List.<Object>copyOf(keysOf(edited))).isEqualTo(depots.reversed());
     }
 
     static final class Scored implements Comparable<Scored> {
@@ -323,6 +332,26 @@ class LoadingTest {
             assertThatThrownBy(() -> codecs.saveHolding(ordered)).hasMessageContainingAll("Holder.held", "transient");
             assertThatThrownBy(() -> codecs.bytes(ordered)).hasMessageContaining("transient");
         }
+    }
+
+    static final class Dispatcher implements Comparator<Object> {
+        final transient Map<Object, Integer> urgency = new HashMap<>();
+        final Queue<Object> jobs = new PriorityQueue<>(this);
+
+        @Override
+        public int compare(Object one, Object other) {
+            return urgency.computeIfAbsent(one, _ -> 0) - urgency.computeIfAbsent(other, _ -> 0);
+        }
+    }
+
+    /** field/03 */
+    @Test
+    void soIsOneFromATransientMapThatGoesByIdentity() {
+        Dispatcher dispatcher = new Dispatcher();
+        List.of(1, 2).forEach(urgency -> dispatcher.urgency.put(new Object(), urgency));
+        dispatcher.jobs.addAll(dispatcher.urgency.keySet());
+        assertThatThrownBy(() -> codecs.saveHolding(dispatcher.jobs)).hasMessageContaining("transient");
+        assertThat(dispatcher.urgency).hasSize(2);
     }
 
     // Initialisers and hooks

@@ -171,7 +171,7 @@ class SavedStatesTest {
         }
     }
 
-    /** Changed keys are put where they can be found, so the order may be another. */
+    /** Changed hash keys are put where they can be found, so the order may be another. */
     @Test
     void anyOtherThatIsSavedLoadsWithAllItsDataAndCanBeSavedAgain() {
         int saved = 0;

@@ -22,27 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads an application's class files, for what reflection does not tell. */
 public final class ClassFiles {
-    private static final ClassValue<Integer> HASHES = new ClassValue<>() {
-        @Override
-        protected Integer computeValue(Class<?> type) {
-            if (Classes.isJdk(type)) {
-                return 0;
-            }
-            try (InputStream in = type.getResourceAsStream("/" + internalName(type) + ".class")) {
-                int own = in == null ? 0 : Arrays.hashCode(in.readAllBytes());
-                return own + 31 * (type.getSuperclass() == null ? 0 : get(type.getSuperclass()));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-    };
-
     private ClassFiles() {}
-
-    /** Changes with any edit of the class or a superclass, short of the JDK's. A lambda has that of the class that it is in. */
-    public static int hashOf(Class<?> type) {
-        return HASHES.get(type.isHidden() ? type.getNestHost() : type);
-    }
 
     /** The class as it was compiled, before any weaving. Null if it was made at run time. */
     public static @Nullable ClassModel maybeOf(Class<?> type) {

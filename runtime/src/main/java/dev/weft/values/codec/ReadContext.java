@@ -2,6 +2,9 @@ package dev.weft.values.codec;
 
 /** What a {@link TypeCodec} may ask of the reader that calls it. */
 public interface ReadContext {
+    /** Whether the graph is a shared object's state. */
+    boolean isState();
+
     /** The blank body, if the graph is a state and its first object is being read. */
     Object body(Class<?> type);
 

@@ -437,6 +437,11 @@ final class GraphReader implements Settling.Graph {
     // What codecs ask
 
     @Override
+    public boolean isState() {
+        return body != null;
+    }
+
+    @Override
     public int nextNumber() {
         return objects.size();
     }

@@ -10,8 +10,13 @@ import dev.weft.values.registry.CodecRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +58,8 @@ final class TransientOrderCheck {
         for (int i = 0; i < bare.size(); i++) {
             Object original = i == 0 && body != null ? body : originals.get(i);
             TypeCodec codec = original == body ? codecs.ofBody(original.getClass()) : codecs.of(original.getClass());
-            if (codec instanceof ObjectCodec object && bare.get(i) != original) {
-                object.copyTransients(original, bare.get(i));
+            if (codec instanceof ObjectCodec object && object.dropsFields() && bare.get(i) != original) {
+                object.copyTransients(original, bare.get(i), value -> inTermsOf(bare, value));
             }
         }
         List<List<Integer>> with = answers(collections, bare);
@@ -68,6 +73,45 @@ final class TransientOrderCheck {
         return null;
     }
 
+    private @Nullable Object copyOf(@Nullable Object original, List<Object> copies) {
+        Integer number = numbers.get(original);
+        return number == null ? original : copies.get(number);
+    }
+
+    /** A transient hash collection is made anew, so that it finds the copies of its keys, and the real one gains no entry. */
+    private @Nullable Object inTermsOf(List<Object> copies, @Nullable Object value) {
+        Object empty = value == null || numbers.containsKey(value) ? null : maybeEmpty(value);
+        if (value instanceof Map<?, ?> map && empty instanceof Map<?, ?> && mayHash(map.keySet())) {
+            @SuppressWarnings("unchecked")
+            var anew = (Map<@Nullable Object, @Nullable Object>) empty;
+            map.forEach((key, mapped) -> anew.put(copyOf(key, copies), copyOf(mapped, copies)));
+            return anew;
+        }
+        if (value instanceof Set<?> set && empty instanceof Set<?> && mayHash(set)) {
+            @SuppressWarnings("unchecked")
+            var anew = (Set<@Nullable Object>) empty;
+            set.forEach(key -> anew.add(copyOf(key, copies)));
+            return anew;
+        }
+        return copyOf(value, copies);
+    }
+
+    private static @Nullable Object maybeEmpty(Object value) {
+        return switch (value.getClass().getName()) {
+            case "java.util.HashMap", "java.util.LinkedHashMap" -> new LinkedHashMap<>();
+            case "java.util.HashSet", "java.util.LinkedHashSet" -> new LinkedHashSet<>();
+            case "java.util.concurrent.ConcurrentHashMap" -> new ConcurrentHashMap<>();
+            default -> value instanceof IdentityHashMap ? new IdentityHashMap<>() : null;
+        };
+    }
+
+    /** Whether hashing each is sure to make no call, and to succeed. */
+    private static boolean mayHash(Set<?> keys) {
+        return keys.stream()
+                .filter(Objects::nonNull)
+                .allMatch(key -> !key.getClass().isAnnotationPresent(Shared.class) && maybeHash(key) != null);
+    }
+
     private List<List<Integer>> answers(List<WalkNode> collections, List<Object> copies) {
         List<List<Integer>> answers = new ArrayList<>();
         for (WalkNode node : collections) {
@@ -79,8 +123,7 @@ final class TransientOrderCheck {
             }
             @Nullable Object[] copied = new Object[parts.length];
             for (int i = 0; i < parts.length; i++) {
-                Integer number = numbers.get(parts[i]);
-                copied[i] = number == null ? parts[i] : copies.get(number);
+                copied[i] = copyOf(parts[i], copies);
             }
             answers.add(
                     switch (codec) {
@@ -97,15 +140,15 @@ final class TransientOrderCheck {
                 .filter(Objects::nonNull)
                 .filter(key -> !key.getClass().isAnnotationPresent(Shared.class)
                         && !HashUse.of(key.getClass()).byIdentity())
-                .map(TransientOrderCheck::hashOrZero)
+                .map(key -> Objects.requireNonNullElse(maybeHash(key), 0))
                 .toList();
     }
 
-    private static int hashOrZero(Object key) {
+    private static @Nullable Integer maybeHash(Object key) {
         try {
             return key.hashCode();
         } catch (RuntimeException _) {
-            return 0;
+            return null;
         }
     }
 }

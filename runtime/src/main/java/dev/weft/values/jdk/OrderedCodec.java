@@ -1,7 +1,7 @@
 package dev.weft.values.jdk;
 
 import dev.weft.Shared;
-import dev.weft.values.bytecode.ClassFiles;
+import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.WriteContext;
@@ -21,16 +21,17 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted collection or a heap. It is filled in its saved order with no comparison, so ties stay as they were and nothing
- * can throw. Only if the finished graph shows that order to be wrong, as after an edit of the comparator, is it sorted anew.
+ * A sorted collection or a heap. It is filled in its saved order with no comparison, so nothing can throw, and ties and keys
+ * that have changed stay where they were.
  *
- * <p>To compare a shared object may be to load it, and with it all that its own collections compare. So the head of a collection
- * of those has a hash of the classes that order them, and the order is checked only if that has changed.
+ * <p>That order is wrong if the code behind it has been edited, so the head has a hash of that code. Where the hash differs or is
+ * missing, the order is checked on the finished graph, and mended.
  */
 @SuppressWarnings("unchecked")
 public class OrderedCodec extends CollectionCodec {
@@ -65,8 +66,9 @@ public class OrderedCodec extends CollectionCodec {
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
         @Nullable Object[] parts = super.write(value, writer);
-        if (beginsWithShared(parts)) {
-            writer.out().i32(hashOfOrder(parts));
+        int hash = hashOfOrder(parts);
+        if (hash != 0) {
+            writer.out().i32(hash);
         }
         return parts;
     }
@@ -76,20 +78,28 @@ public class OrderedCodec extends CollectionCodec {
         return key != null && key.getClass().isAnnotationPresent(Shared.class);
     }
 
+    /**
+     * Zero if there is nothing to compare, or no code of the application's in sight. To compare a shared object may be to load
+     * it, and with it all that its own collections compare, so for those only the nearest classes count.
+     */
     private int hashOfOrder(@Nullable Object[] parts) {
-        return ClassFiles.hashOf(Objects.requireNonNull(parts[offset()]).getClass())
-                + (offset() == 0 ? 0 : hashOfCode(parts[0], MOST_WRAPPERS));
+        if (parts.length <= offset() + 1) {
+            return 0;
+        }
+        ToIntFunction<Class<?>> hash = beginsWithShared(parts) ? CodeHashes::ofClass : CodeHashes::ofApplication;
+        return hashOfCode(parts[offset()], hash, 1)
+                + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], hash, MOST_WRAPPERS));
     }
 
     /** The JDK's comparators wrap the application's functions. */
-    private static int hashOfCode(@Nullable Object function, int depth) {
-        if (function == null || depth == 0) {
+    private static int hashOfCode(@Nullable Object value, ToIntFunction<Class<?>> ofType, int depth) {
+        if (value == null || depth == 0) {
             return 0;
         }
-        int hash = ClassFiles.hashOf(function.getClass());
-        if (Classes.isJdk(function.getClass()) && function instanceof Comparator) {
-            for (Field field : Fields.of(function.getClass())) {
-                hash += hashOfCode(Fields.getter(field).apply(function), depth - 1);
+        int hash = ofType.applyAsInt(value.getClass());
+        if (value instanceof Comparator && Classes.isJdk(value.getClass())) {
+            for (Field field : Fields.of(value.getClass())) {
+                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), ofType, depth - 1);
             }
         }
         return hash;
@@ -98,13 +108,17 @@ public class OrderedCodec extends CollectionCodec {
     private boolean hasSameOrder(GraphNode node) {
         In head = node.head();
         return head.remaining() == Integer.BYTES
-                && beginsWithShared(node.parts())
                 && Bytes.i32(head.array(), head.position()) == hashOfOrder(node.parts());
     }
 
     @Override
     public void fill(GraphNode node, ReadContext reader) {
         append(node.value(), node.parts());
+        if (!reader.isState() && !(node.value() instanceof Queue) && !beginsWithShared(node.parts())) {
+            // The keys of a call get new identity hash codes, which may break a tree's ties. So the head proves
+            // nothing.
+            node.head().skip(node.head().remaining());
+        }
     }
 
     private void append(Object collection, @Nullable Object[] parts) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Objects that are written field by field: primitives in the head, references as parts, both in order of name. */
@@ -245,9 +246,9 @@ public final class ObjectCodec extends TypeCodec {
     }
 
     /** Gives one object of the class what another has in the fields that are not written. */
-    public void copyTransients(Object from, Object to) {
+    public void copyTransients(Object from, Object to, UnaryOperator<@Nullable Object> translation) {
         if (type.isInstance(to)) {
-            transients.copy(from, to);
+            transients.copy(from, to, translation);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +111,8 @@ final class TransientFields {
         return any;
     }
 
-    void copy(Object from, Object to) {
-        slots.forEach(slot -> slot.copy(from, to));
+    void copy(Object from, Object to, UnaryOperator<@Nullable Object> translation) {
+        slots.forEach(slot -> slot.set(to, translation.apply(slot.get(from))));
     }
 
     boolean mayBeLost() {

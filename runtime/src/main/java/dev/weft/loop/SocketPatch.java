@@ -146,18 +146,24 @@ public final class SocketPatch {
         try {
             jdk.defineClass(patched);
         } catch (LinkageError loadedAlready) {
-            if (instrumentation == null) {
-                Path jar = Path.of(SocketPatch.class
-                        .getProtectionDomain()
-                        .getCodeSource()
-                        .getLocation()
-                        .toURI());
-                open("sun.instrument.InstrumentationImpl")
-                        .lookupClass()
-                        .getMethod("loadAgent", String.class)
-                        .invoke(null, jar.toString());
-            }
-            Objects.requireNonNull(instrumentation).redefineClasses(new ClassDefinition(Class.forName(name), patched));
+            instrumentation().redefineClasses(new ClassDefinition(Class.forName(name), patched));
         }
+    }
+
+    /** Loads this jar as an agent, unless the JVM has one of Weft's already. */
+    public static synchronized Instrumentation instrumentation()
+            throws ReflectiveOperationException, URISyntaxException {
+        if (instrumentation == null) {
+            Path jar = Path.of(SocketPatch.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toURI());
+            open("sun.instrument.InstrumentationImpl")
+                    .lookupClass()
+                    .getMethod("loadAgent", String.class)
+                    .invoke(null, jar.toString());
+        }
+        return Objects.requireNonNull(instrumentation);
     }
 }

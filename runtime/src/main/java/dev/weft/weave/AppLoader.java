@@ -21,7 +21,9 @@ import java.security.CodeSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,31 +41,42 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
 
     static {
         registerAsParallelCapable();
+        Weaving.startAgentBy(Transformer::start);
     }
 
     private final ClassPath classPath;
     private final @Nullable Weaver weaver;
     private final List<String> sharedClasses;
+    private final Ancestors ancestors;
 
-    private AppLoader(ClassPath classPath, @Nullable Weaver weaver, List<String> sharedClasses) {
+    /** The classes that are on their way from {@link #findClass} to the JVM, and so are woven already. */
+    private final Set<String> defining = ConcurrentHashMap.newKeySet();
+
+    private AppLoader(ClassPath classPath, @Nullable Weaver weaver, List<String> sharedClasses, Ancestors ancestors) {
         super(classPath.urls(), getPlatformClassLoader());
         this.classPath = classPath;
         this.weaver = weaver;
         this.sharedClasses = sharedClasses;
+        this.ancestors = ancestors;
     }
 
     /** A loader that weaves every class that it defines. */
     public static ClassLoader weaving(ClassPath classPath) {
-        Hierarchy hierarchy = new Hierarchy(
-                name -> isBuiltIn(name) ? builtIn(name) : classPath.read(name), RUNTIME, new Ancestors(), true);
-        AppLoader loader = new AppLoader(classPath, new Weaver(hierarchy), hierarchy.scan(classPath));
+        Ancestors ancestors = new Ancestors();
+        Hierarchy hierarchy =
+                new Hierarchy(name -> isBuiltIn(name) ? builtIn(name) : classPath.read(name), RUNTIME, ancestors, true);
+        AppLoader loader = new AppLoader(classPath, new Weaver(hierarchy), hierarchy.scan(classPath), ancestors);
         hierarchy.declareRenames(loader);
+        String clash = FormerNames.maybeClash(loader);
+        if (clash != null) {
+            throw new IllegalArgumentException(clash);
+        }
         return loader;
     }
 
     /** A loader that changes nothing. */
     public static ClassLoader plain(ClassPath classPath) {
-        return new AppLoader(classPath, null, List.of());
+        return new AppLoader(classPath, null, List.of(), new Ancestors());
     }
 
     /** The names under which the objects of its shared classes are stored. */
@@ -123,9 +136,26 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
         return weaver == null ? classFile : weaver.weave(classFile);
     }
 
+    Ancestors ancestors() {
+        return ancestors;
+    }
+
+    boolean isDefining(String internal) {
+        return defining.contains(internal);
+    }
+
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String internal = name.replace('.', '/');
+        defining.add(internal);
+        try {
+            return find(name, internal);
+        } finally {
+            defining.remove(internal);
+        }
+    }
+
+    private Class<?> find(String name, String internal) throws ClassNotFoundException {
         if (weaver != null && isBuiltIn(internal)) {
             byte[] woven = weaver.weave(builtIn(internal));
             return defineClass(name, woven, 0, woven.length);

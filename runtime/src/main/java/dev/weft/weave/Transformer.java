@@ -1,5 +1,7 @@
 package dev.weft.weave;
 
+import dev.weft.RefusedError;
+import dev.weft.loop.SocketPatch;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
@@ -7,12 +9,17 @@ import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.weave.hierarchy.Hierarchy;
 import dev.weft.weave.rewrite.Weaver;
 import java.io.File;
+import java.lang.classfile.ClassFile;
 import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
+import java.net.URISyntaxException;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +28,9 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** Weaves the classes of a user's own JVM, so that it can be a client of a cluster. */
+/** Weaves what no {@link AppLoader} does: the classes of a user's own JVM, and those that an application defines itself. */
 public final class Transformer implements ClassFileTransformer {
 
     private static final String AGENT_OPTION = "-javaagent:";
@@ -33,13 +41,24 @@ public final class Transformer implements ClassFileTransformer {
     private final Set<String> jdkPackages = new HashSet<>();
     private final Set<String> agentsClasses = new HashSet<>();
 
-    /** Scans the class path. The runtime calls its libraries under its own lock, so nothing in its jar is woven. */
-    public Transformer(Path runtimeJar) {
+    /** False in Weft's own processes, whose class path is the runtime. */
+    private final boolean weavesSystem;
+
+    private static boolean started;
+
+    private Transformer(boolean weavesSystem) {
+        this.weavesSystem = weavesSystem;
         for (Module module : ModuleLayer.boot().modules()) {
             if (module.getName().startsWith("java.") || module.getName().startsWith("jdk.")) {
                 jdkPackages.addAll(module.getPackages());
             }
         }
+        Guard.install();
+    }
+
+    /** Scans the class path. The runtime calls its libraries under its own lock, so nothing in its jar is woven. */
+    public Transformer(Path runtimeJar) {
+        this(true);
         agentsClasses.addAll(new ClassPath(List.of(runtimeJar)).names());
         agentsClasses.addAll(classesOfLaterAgents());
         List<Path> entries = Stream.of(System.getProperty("java.class.path", "").split(File.pathSeparator))
@@ -48,11 +67,28 @@ public final class Transformer implements ClassFileTransformer {
                 .filter(path -> Files.isDirectory(path)
                         || (Files.exists(path) && path.toString().endsWith(".jar")))
                 .toList();
-        Hierarchy hierarchy = hierarchy(SYSTEM);
+        Hierarchy hierarchy = hierarchy(SYSTEM, ancestors);
         hierarchy.scan(new ClassPath(entries));
         hierarchy.declareRenames(SYSTEM);
         weavers.put(SYSTEM, new Weaver(hierarchy));
-        Weaving.byAgent((loader, bytes) -> seesRuntime(loader) ? weave(loader, bytes) : bytes);
+        Weaving.byAgent(this::weave);
+    }
+
+    /** An agent makes each switch of a virtual thread dearer, so Weft's own processes start one only when they need it. */
+    static synchronized void start() {
+        if (started) {
+            return;
+        }
+        try {
+            Instrumentation instrumentation = SocketPatch.instrumentation();
+            Transformer transformer = new Transformer(false);
+            instrumentation.addTransformer(transformer);
+            Weaving.byAgent(transformer::weave);
+            started = true;
+        } catch (ReflectiveOperationException | URISyntaxException e) {
+            throw new RefusedError("This JVM does not let Weft weave the classes that the application defines itself ("
+                    + e + "). Put them in the application's jars.");
+        }
     }
 
     /**
@@ -71,6 +107,7 @@ public final class Transformer implements ClassFileTransformer {
                 .toList();
     }
 
+    /** The JVM would define the class unchanged if this threw. */
     @Override
     public byte @Nullable [] transform(
             @Nullable ClassLoader loader,
@@ -78,27 +115,54 @@ public final class Transformer implements ClassFileTransformer {
             @Nullable Class<?> redefined,
             ProtectionDomain domain,
             byte[] bytes) {
-        if (loader == null || name == null || !seesRuntime(loader) || !isWoven(name)) {
+        if (loader == null || (loader == SYSTEM && !weavesSystem)) {
             return null;
         }
-        return weave(loader, bytes);
+        try {
+            String own = name != null
+                    ? name
+                    : ClassFile.of().parse(bytes).thisClass().asInternalName();
+            if (!isWoven(own) || (loader instanceof AppLoader app && app.isDefining(own))) {
+                return null;
+            }
+            byte[] woven = loader instanceof AppLoader app ? app.weave(bytes) : weave(loader, bytes);
+            return Arrays.equals(woven, bytes) ? null : woven;
+        } catch (RuntimeException | Error e) {
+            LoggerFactory.getLogger(Transformer.class)
+                    .error("The class {} could not be woven, so it will not load", name, e);
+            return new byte[1];
+        }
     }
 
     private byte[] weave(ClassLoader loader, byte[] bytes) {
+        if (loader == SYSTEM && !weavesSystem) {
+            return bytes;
+        }
+        ClassLoader root = maybeRoot(loader);
+        if (root == null) {
+            return Guard.add(bytes);
+        }
         Weaver weaver;
         synchronized (weavers) {
-            weaver = weavers.computeIfAbsent(loader, _ -> new Weaver(hierarchy(loader)));
+            weaver = weavers.computeIfAbsent(
+                    loader,
+                    _ -> new Weaver(hierarchy(loader, root instanceof AppLoader app ? app.ancestors() : ancestors)));
         }
         return weaver.weave(bytes);
     }
 
-    private Hierarchy hierarchy(ClassLoader loader) {
+    private Hierarchy hierarchy(ClassLoader loader, Ancestors known) {
         WeakReference<ClassLoader> weak = new WeakReference<>(loader);
-        return new Hierarchy(
-                name -> isWoven(name) ? Hierarchy.classFile(Objects.requireNonNull(weak.get()), name) : null,
-                SYSTEM,
-                ancestors,
-                false);
+        return new Hierarchy(name -> maybeWovenFile(Objects.requireNonNull(weak.get()), name), SYSTEM, known, false);
+    }
+
+    private byte @Nullable [] maybeWovenFile(ClassLoader loader, String name) {
+        String file = name + ".class";
+        URL runtimes = weavesSystem ? null : SYSTEM.getResource(file);
+        return !isWoven(name)
+                        || (runtimes != null && runtimes.toString().equals(String.valueOf(loader.getResource(file))))
+                ? null
+                : Hierarchy.classFile(loader, name);
     }
 
     private boolean isWoven(String name) {
@@ -108,7 +172,10 @@ public final class Transformer implements ClassFileTransformer {
                 && !jdkPackages.contains(Names.dotted(name.substring(0, Math.max(0, name.lastIndexOf('/')))));
     }
 
-    private static boolean seesRuntime(@Nullable ClassLoader loader) {
-        return loader != null && (loader == SYSTEM || seesRuntime(loader.getParent()));
+    /** The loader, or that parent of it, through which it sees the runtime. */
+    private static @Nullable ClassLoader maybeRoot(@Nullable ClassLoader loader) {
+        return loader == null || loader == SYSTEM || loader instanceof AppLoader
+                ? loader
+                : maybeRoot(loader.getParent());
     }
 }

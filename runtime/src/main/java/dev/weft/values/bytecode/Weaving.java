@@ -3,7 +3,7 @@ package dev.weft.values.bytecode;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Has code that was cut out of a class file woven like the class itself. The JVM shows no agent a hidden class. */
+/** Has classes woven that the application's loader does not find itself. The JVM shows no agent a hidden class. */
 public final class Weaving {
     /** A class loader that weaves what it defines. */
     public interface Loader {
@@ -12,7 +12,21 @@ public final class Weaving {
 
     private static volatile @Nullable BiFunction<ClassLoader, byte[], byte[]> agent;
 
+    private static volatile Runnable agentStarter = () -> {};
+
     private Weaving() {}
+
+    /** The action starts an agent, and does nothing the second time. */
+    public static void startAgentBy(Runnable starter) {
+        agentStarter = starter;
+    }
+
+    /** From here on, the classes of every loader are woven. */
+    public static void requireAgent() {
+        if (agent == null) {
+            agentStarter.run();
+        }
+    }
 
     /** The function weaves for every other loader. */
     public static void byAgent(BiFunction<ClassLoader, byte[], byte[]> weaver) {

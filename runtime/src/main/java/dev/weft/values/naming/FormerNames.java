@@ -1,11 +1,14 @@
 package dev.weft.values.naming;
 
+import dev.weft.RefusedError;
 import dev.weft.RenamedFrom;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.regex.Matcher;
@@ -36,7 +39,39 @@ public final class FormerNames {
         if (renamed != null && type.getClassLoader() != null) {
             declare(type.getClassLoader(), type.getName(), List.of(renamed.value()));
         }
+        String clash = maybeClash(type.getClassLoader());
+        if (clash != null) {
+            throw new RefusedError(clash);
+        }
         return first(type.getClassLoader(), type.getName());
+    }
+
+    /** Why what was saved under some name could belong to either of two classes, if so. */
+    public static @Nullable String maybeClash(@Nullable ClassLoader loader) {
+        Map<String, String> heirs = new HashMap<>();
+        for (Rename rename : renames(loader)) {
+            String other = heirs.put(rename.former, rename.current);
+            if (other != null && !other.equals(rename.current)) {
+                return "Both " + other + " and " + rename.current + " are @RenamedFrom " + rename.former
+                        + ", so they would be given each other's saved objects. Keep that name on one of them.";
+            }
+            if (!rename.former.equals(rename.current)
+                    && Objects.requireNonNull(loader).getResource(rename.former.replace('.', '/') + ".class") != null) {
+                return rename.current + " is @RenamedFrom " + rename.former
+                        + ", and there is also a class of that name,"
+                        + " so they would be given each other's saved objects. Give that class a name that was never used,"
+                        + " or delete it if it is left from an older build.";
+            }
+        }
+        return null;
+    }
+
+    private static synchronized List<Rename> renames(@Nullable ClassLoader loader) {
+        List<Rename> all = new ArrayList<>();
+        for (ClassLoader level = loader; level != null; level = level.getParent()) {
+            all.addAll(BY_LOADER.getOrDefault(level, List.of()));
+        }
+        return all;
     }
 
     /** The first name of the class that has this name today. */

@@ -1,5 +1,6 @@
 package dev.weft.weave.analysis;
 
+import dev.weft.objects.hooks.LookupSubstitutes;
 import dev.weft.objects.hooks.Substitutes;
 import dev.weft.objects.hooks.ThreadSubstitutes;
 import dev.weft.weave.code.Names;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the method of {@link Substitutes} or {@link ThreadSubstitutes} that stands in for a JDK method. */
+/** Finds the method of {@link Substitutes} or its kin that stands in for a JDK method. */
 public final class Substitutions {
     private static final Map<String, List<Substitution>> BY_SIGNATURE = new HashMap<>();
 
@@ -30,6 +31,7 @@ public final class Substitutions {
     static {
         addAll(Substitutes.class);
         addAll(ThreadSubstitutes.class);
+        addAll(LookupSubstitutes.class);
     }
 
     private static void addAll(Class<?> substitutes) {

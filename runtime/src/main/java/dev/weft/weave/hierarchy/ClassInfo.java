@@ -119,6 +119,10 @@ public record ClassInfo(
                         .anyMatch(found -> found.className().equalsString(annotation.descriptorString()));
     }
 
+    public boolean isMissing() {
+        return flags == 0 && !woven;
+    }
+
     public boolean is(int flag) {
         return (flags & flag) != 0;
     }

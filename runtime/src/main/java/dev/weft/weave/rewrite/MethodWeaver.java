@@ -1,6 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.WasSynchronized;
+import dev.weft.weave.analysis.ClassDefining;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
@@ -103,6 +104,7 @@ final class MethodWeaver {
         monitors.begin();
         SignalSites signals = new SignalSites(site);
         WorkerSites workers = new WorkerSites(site);
+        MergeSites merges = new MergeSites(site);
         int loopEnd = -1;
         for (int i = 0; i < listing.size(); i++) {
             if (loops.containsKey(i)) {
@@ -115,6 +117,9 @@ final class MethodWeaver {
             }
             if (polls.get(i)) {
                 site.hook("poll");
+            }
+            if (ClassDefining.mayBegin(owner.hierarchy, listing.at(i))) {
+                site.hook("definingClasses");
             }
             signals.before(i);
             FieldSites.markFill(site, i);
@@ -132,6 +137,7 @@ final class MethodWeaver {
             guards.after(i);
             changes.after(i);
             workers.after(i);
+            merges.after(i);
         }
         monitors.end();
         if (initialiser != null) {

@@ -64,16 +64,31 @@ public final class Weaver {
                 return refusing(model, strayHook);
             }
             IdentitySites.prepare(model);
-            WovenClass owner = new WovenClass(hierarchy, model);
-            return classFile.build(model.thisClass(), ConstantPoolBuilder.of(model), builder -> {
-                model.forEach(element -> copy(owner, builder, element));
-                addMembers(owner, builder);
-            });
+            return build(model, false);
         } catch (RuntimeException e) {
             return refusing(
                     model,
                     "Weft could not adapt it (" + e + "). If a method is near the JVM's limit of 64 KB, split it.");
         }
+    }
+
+    private byte[] build(ClassModel model, boolean castsAtMerges) {
+        WovenClass owner = new WovenClass(hierarchy, model, castsAtMerges);
+        List<ClassDesc> merged = new ArrayList<>();
+        byte[] woven = classFile
+                .withOptions(ClassFile.ClassHierarchyResolverOption.of(type -> {
+                    merged.add(type);
+                    return hierarchy.getClassInfo(type);
+                }))
+                .build(model.thisClass(), ConstantPoolBuilder.of(model), builder -> {
+                    model.forEach(element -> copy(owner, builder, element));
+                    addMembers(owner, builder);
+                });
+        return !castsAtMerges
+                        && merged.stream()
+                                .anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())
+                ? build(model, true)
+                : woven;
     }
 
     private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {

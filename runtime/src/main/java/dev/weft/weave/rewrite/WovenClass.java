@@ -43,7 +43,11 @@ final class WovenClass {
     /** Why this shared class must not be used, if so. */
     final @Nullable String refusal;
 
-    WovenClass(Hierarchy hierarchy, ClassModel model) {
+    /** See {@link MergeSites}. */
+    final boolean castsAtMerges;
+
+    WovenClass(Hierarchy hierarchy, ClassModel model, boolean castsAtMerges) {
+        this.castsAtMerges = castsAtMerges;
         this.hierarchy = hierarchy;
         this.purity = new Purity(hierarchy);
         this.model = model;

@@ -12,4 +12,4 @@ Find `clients/09`, by a model's test.
 
 **Cost.** During a roll, such a call fails until both sides have the same version.
 
-**Open.** A lambda's fingerprint is part of the stored format, and leaves out the keys of a `switch` and the targets of jumps. Methods that it calls are the receiver's, as a named class's are.
+**Limit.** Methods that a lambda calls are the receiver's, as a named class's are.

@@ -13,6 +13,7 @@ import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Promises;
 import java.time.Duration;
@@ -30,12 +31,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The rules between an object's maker, its holder and its deleter. */
-@OnCluster(nodes = 3, minutes = 1)
+@OnCluster(nodes = 3)
 class MakingTest {
     private static final Duration LIMIT = Duration.ofSeconds(20);
 
@@ -265,6 +269,63 @@ class MakingTest {
         }
     }
 
+    /** Calls a lorry under a private lock, which the lorry's constructor needs. */
+    @Shared
+    static class Yard {
+        final Lock lock = new ReentrantLock();
+        final Object monitor = new Object();
+
+        <T> T locked(Box.Code<T> code) throws Exception {
+            if (Weft.keyOf(this).equals("monitor")) {
+                synchronized (monitor) {
+                    return code.run();
+                }
+            }
+            lock.lock();
+            try {
+                return code.run();
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    @Shared
+    static class Lorry {
+        final int cargo;
+
+        Lorry() throws Exception {
+            cargo = 7;
+            gate(this).add(1);
+            Weft.get(Yard.class, Weft.keyOf(this)).locked(() -> null);
+        }
+
+        int cargo() {
+            return cargo;
+        }
+    }
+
+    private static int weighWhileItIsMade(String key, Duration limit) throws Exception {
+        Lorry lorry = Weft.get(Lorry.class, key);
+        return Weft.start(() -> Weft.get(Yard.class, key).locked(() -> {
+                    Weft.start(lorry::cargo);
+                    gate(lorry).awaitCount(1);
+                    return lorry.cargo();
+                }))
+                .join(limit);
+    }
+
+    @Test
+    void soIsTheHolderOfAReentrantLock() throws Exception {
+        assertThat(weighWhileItIsMade("lock", LIMIT)).isEqualTo(7);
+    }
+
+    @Test
+    @KnownBug("threads/09")
+    void soIsTheHolderOfAPlainObjectsMonitor() throws Exception {
+        assertThat(weighWhileItIsMade("monitor", Duration.ofSeconds(4))).isEqualTo(7);
+    }
+
     @Shared
     static class Fleet {
         final List<Van> vans = new ArrayList<>();
@@ -322,11 +383,40 @@ class MakingTest {
     }
 
     @Shared
+    static class Ticket {
+        Ticket() throws InterruptedException {
+            if (gate(this).add(1) == 1) {
+                Thread.sleep(Long.MAX_VALUE);
+            }
+        }
+
+        boolean isReady() {
+            return true;
+        }
+    }
+
+    static void useTicket() {
+        Weft.get(Ticket.class, "ticket").isReady();
+    }
+
+    @Test
+    @KnownBug("threads/11")
+    void norOnceItHasWrittenToAnotherObject() throws Exception {
+        Ticket ticket = Weft.get(Ticket.class, "ticket");
+        Faults.spawn("buyer", MakingTest.class, "useTicket");
+        gate(ticket).awaitCount(1);
+        Faults.killClient("buyer");
+        retrying(ticket::isReady);
+        assertThat(gate(ticket).count()).isEqualTo(1);
+    }
+
+    @Shared
     static class Network {
         Network() {
+            Logger.getLogger("network").fine("building"); // from here on it waits for each save
             Box stop = Weft.get(Box.class, Weft.keyOf(this));
             long start = System.nanoTime();
-            while (Promises.since(start).compareTo(Promises.FAILURE_LIMIT.plusSeconds(1)) < 0) {
+            while (Promises.since(start).compareTo(Promises.FAILURE_LIMIT.plusSeconds(2)) < 0) {
                 stop.add(1);
             }
         }

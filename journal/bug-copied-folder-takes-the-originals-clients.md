@@ -12,4 +12,6 @@ Find `operator/05`. A model's test found it.
 
 The inode alone would not do: device numbers can change at a boot, and a folder that is put back from a copy has a new inode at the old path.
 
+A second test found the gap in that (`recheck/01`): after `mv` and a copy back, one folder has the inode and the other the path. The one at the path is the original. `FolderHomeTest` shows it.
+
 **Cost.** A move to another file system counts as a copy. A folder of 0.2.0 is marked at its next `cluster up`, so copies made before that are not told apart.

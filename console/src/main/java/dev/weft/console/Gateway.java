@@ -17,6 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +39,17 @@ final class Gateway implements AutoCloseable {
     private static final Duration JOIN_LIMIT = Duration.ofSeconds(10);
     private static final Duration KEPT_FOR = Duration.ofHours(24);
     private static final Duration SWEEP_EVERY = Duration.ofHours(1);
+    private static final int TURNS = 4_096;
     private static final int MAX_RUNNING = 50_000;
 
     private final MemberOptions options;
     private final Class<? extends Claim> claims;
-    private final Room room = new Room(MAX_RUNNING, HttpLimits.USUAL.bytes());
+    private final Room room = new Room(MAX_RUNNING, Runtime.getRuntime().maxMemory() / 8);
+
+    /** By the hash of a claim. */
+    private final List<Lock> turns =
+            Stream.<Lock>generate(ReentrantLock::new).limit(TURNS).toList();
+
     private @Nullable Member member;
 
     /** A claimed key. The outcome is null until it is settled. */
@@ -109,16 +119,17 @@ final class Gateway implements AutoCloseable {
 
     private Entry startClaiming(String key, Claim claim, String digest, byte[] body, Map<String, String> context)
             throws InterruptedException {
-        Invocation call = Invocation.parse(body, options.app().loader());
-        if (call.lacksItsObject()) {
-            throw new HttpError(404, "there is no " + call.objectName() + "; check the key");
+        Invocation asked = Invocation.parse(body, options.app().loader());
+        if (asked.lacksItsObject()) {
+            throw new HttpError(404, "there is no " + asked.objectName() + "; check the key");
         }
-        Room.Place place = room.take(body.length);
+        Room.Place place = room.take(asked.weight());
         if (place == null) {
             throw new HttpError(429, "this console runs as many calls as it has room for; try again later");
         }
         CompletableFuture<Entry> claimed = new CompletableFuture<>();
         try {
+            Invocation call = asked.withArguments(body);
             ContextCarrier.Scope caller = member().attach(context);
             try {
                 Weft.start(call.name() + " (" + key + ")", () -> {
@@ -177,7 +188,7 @@ final class Gateway implements AutoCloseable {
     }
 
     /** Waits that long for the claim's thread to end, and settles the claim if the thread ended without doing so. */
-    private static Entry follow(Claim claim, Entry entry, Duration wait) throws InterruptedException {
+    private Entry follow(Claim claim, Entry entry, Duration wait) throws InterruptedException {
         if (entry.outcome() != null) {
             return entry;
         }
@@ -196,7 +207,8 @@ final class Gateway implements AutoCloseable {
         } catch (RefusedError forgotten) {
             LOG.debug("Thread {} ended long ago", entry.thread(), forgotten);
         }
-        Entry settled = Entry.of(claim.settle(entry.thread(), Outcomes.failed(why), System.currentTimeMillis()));
+        String failure = Outcomes.failed(why);
+        Entry settled = inTurn(claim, () -> claim.settle(entry.thread(), failure, System.currentTimeMillis()));
         return Objects.requireNonNullElse(settled, entry);
     }
 
@@ -208,7 +220,18 @@ final class Gateway implements AutoCloseable {
 
     /** Makes no claim. */
     private @Nullable Entry find(String key, Claim claim) {
-        return Weft.exists(claims, key) ? Entry.of(claim.read()) : null;
+        return Weft.exists(claims, key) ? inTurn(claim, claim::read) : null;
+    }
+
+    /** A call's readers all wake at its end, and its node would make a copy of the outcome for each at once. */
+    private @Nullable Entry inTurn(Claim claim, Supplier<List<String>> fetch) {
+        Lock turn = turns.get(Math.floorMod(Weft.keyOf(claim).hashCode(), TURNS));
+        turn.lock();
+        try {
+            return Entry.of(fetch.get());
+        } finally {
+            turn.unlock();
+        }
     }
 
     private Entry existing(String key, Claim claim) {

@@ -7,9 +7,11 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -28,16 +30,21 @@ import tools.jackson.databind.type.TypeFactory;
  * A request for a call, checked and ready to run.
  *
  * @param mustExist whether the method or the request forbids making the object
+ * @param weight about how many bytes of the heap its arguments take
  */
 record Invocation(
         Class<?> type,
         String key,
         boolean mustExist,
         Method method,
+        long weight,
         @Nullable Object[] arguments) {
     private static final Set<String> FIELDS = Set.of("class", "key", "method", "args", "mustExist");
     private static final String SHAPE =
             "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}, with or without \"mustExist\": true";
+
+    private static final int CONTAINER_BYTES = 128;
+    private static final int VALUE_BYTES = 48;
 
     /** A body's tree can take 30 times its size, so only two of the largest are read at once. */
     private static final Semaphore BYTES_BEING_READ = new Semaphore(5 * HttpLimits.MAX_BODY_BYTES / 2);
@@ -47,11 +54,14 @@ record Invocation(
         return withTree(body, Invocation::digest);
     }
 
-    /** Runs the arguments' constructors. */
+    /** The call, as yet without its arguments. */
     static Invocation parse(byte[] body, ClassLoader application) throws InterruptedException {
-        Invocation call = withTree(body, request -> check(request, application));
-        return new Invocation(
-                call.type, call.key, call.mustExist, call.method, arguments(call.type, call.method, body));
+        return withTree(body, request -> check(request, application));
+    }
+
+    /** Runs their constructors. */
+    Invocation withArguments(byte[] body) {
+        return new Invocation(type, key, mustExist, method, weight, arguments(type, method, body));
     }
 
     private static <T> T withTree(byte[] body, Function<JsonNode, T> reader) throws InterruptedException {
@@ -72,7 +82,6 @@ record Invocation(
         }
     }
 
-    /** The call, as yet without its arguments. */
     private static Invocation check(JsonNode request, ClassLoader application) {
         JsonNode args = request.path("args");
         JsonNode mustExist = request.path("mustExist");
@@ -92,7 +101,21 @@ record Invocation(
                         || Objects.requireNonNull(method.getAnnotation(Exposed.class))
                                 .mustExist(),
                 method,
+                weigh(args),
                 new Object[0]);
+    }
+
+    /** A small map takes far more than its text, so values are counted and not bytes. */
+    private static long weigh(JsonNode json) {
+        long bytes = json.isContainer() ? CONTAINER_BYTES : VALUE_BYTES;
+        bytes += json.isString() ? 2L * json.stringValue().length() : 0;
+        for (String name : json.propertyNames()) {
+            bytes += VALUE_BYTES + 2L * name.length();
+        }
+        for (JsonNode part : json) {
+            bytes += weigh(part);
+        }
+        return bytes;
     }
 
     /** Null if the request has the right fields, of the right types. */
@@ -167,9 +190,10 @@ record Invocation(
                 .filter(method -> method.getParameterCount() == count)
                 .toList();
         // A bridge repeats a method that is there too, unless it makes public one of a class that is not.
-        if (!fitting.stream().allMatch(Method::isBridge)) {
-            fitting = fitting.stream().filter(method -> !method.isBridge()).toList();
-        }
+        boolean onlyBridges = fitting.stream().allMatch(Method::isBridge);
+        fitting = fitting.stream()
+                .filter(method -> onlyBridges ? declared(method).isPresent() : !method.isBridge())
+                .toList();
         if (fitting.size() != 1) {
             throw new HttpError(
                     400,
@@ -208,7 +232,7 @@ record Invocation(
 
     /** With the type arguments that the shared class gives to the method's own class. */
     private static List<JavaType> parameterTypes(Class<?> type, Method method) {
-        Method declared = method.isBridge() ? bridged(method) : method;
+        Method declared = declared(method).orElseThrow();
         TypeFactory factory = AppJson.MAPPER.getTypeFactory();
         TypeBindings bindings = factory.constructType(type)
                 .findSuperType(declared.getDeclaringClass())
@@ -218,15 +242,18 @@ record Invocation(
                 .toList();
     }
 
-    /** A bridge has no generic types of its own. */
-    private static Method bridged(Method bridge) {
-        try {
-            Method above = Objects.requireNonNull(bridge.getDeclaringClass().getSuperclass())
-                    .getMethod(bridge.getName(), bridge.getParameterTypes());
-            return above.isBridge() ? bridged(above) : above;
-        } catch (NoSuchMethodException e) {
-            throw new IllegalStateException(bridge + " leads to no method", e);
+    /** The method itself, or the one that a bridge makes public. A bridge has no generic types of its own. */
+    private static Optional<Method> declared(Method method) {
+        if (!method.isBridge()) {
+            return Optional.of(method);
         }
+        Class<?> above = Objects.requireNonNullElse(method.getDeclaringClass().getSuperclass(), Object.class);
+        return Stream.of(above.getMethods())
+                .filter(other -> other.getName().equals(method.getName())
+                        && Arrays.equals(other.getParameterTypes(), method.getParameterTypes())
+                        && other.isAnnotationPresent(Exposed.class))
+                .flatMap(other -> declared(other).stream())
+                .findFirst();
     }
 
     private static String digest(JsonNode request) {

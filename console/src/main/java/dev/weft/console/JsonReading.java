@@ -45,6 +45,7 @@ import tools.jackson.databind.deser.std.FromStringDeserializer;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.NopAnnotationIntrospector;
 import tools.jackson.databind.type.ArrayType;
+import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
 
 /** Where {@link AppJson} reads more strictly than Jackson would. */
@@ -74,8 +75,7 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
             DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
         Class<?> type = bean.getBeanClass();
         if (AppJson.isShared(type)) {
-            return new FromText(
-                    type, "give a shared object as its key, a string", (in, _) -> Weft.get(type, in.getString()));
+            return byKey(type);
         }
         Function<String, Object> time = TIMES.get(type);
         if (time != null) {
@@ -120,7 +120,21 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
     @Override
     public ValueDeserializer<?> modifyMapDeserializer(
             DeserializationConfig config, MapType type, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
-        return new WholeMap(usual);
+        return AppJson.isShared(type.getRawClass()) ? byKey(type.getRawClass()) : new WholeMap(usual);
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyCollectionDeserializer(
+            DeserializationConfig config,
+            CollectionType type,
+            BeanDescription.Supplier bean,
+            ValueDeserializer<?> usual) {
+        return AppJson.isShared(type.getRawClass()) ? byKey(type.getRawClass()) : usual;
+    }
+
+    private static FromText byKey(Class<?> shared) {
+        return new FromText(
+                shared, "give a shared object as its key, a string", (in, _) -> Weft.get(shared, in.getString()));
     }
 
     @Override

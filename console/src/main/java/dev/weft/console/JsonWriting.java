@@ -20,6 +20,8 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.bean.BeanSerializerBase;
 import tools.jackson.databind.ser.impl.UnknownSerializer;
 import tools.jackson.databind.ser.std.ToEmptyObjectSerializer;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
 
 /** Where {@link AppJson} writes otherwise than Jackson would. */
 final class JsonWriting extends ValueSerializerModifier {
@@ -48,6 +50,18 @@ final class JsonWriting extends ValueSerializerModifier {
                 || usual instanceof UnknownSerializer
                 || usual instanceof ToEmptyObjectSerializer;
         return byFields && AppJson.hidesItsFields(type) ? new Refusal() : usual;
+    }
+
+    @Override
+    public ValueSerializer<?> modifyCollectionSerializer(
+            SerializationConfig config, CollectionType type, BeanDescription.Supplier bean, ValueSerializer<?> usual) {
+        return modifySerializer(config, bean, usual);
+    }
+
+    @Override
+    public ValueSerializer<?> modifyMapSerializer(
+            SerializationConfig config, MapType type, BeanDescription.Supplier bean, ValueSerializer<?> usual) {
+        return modifySerializer(config, bean, usual);
     }
 
     @Override

@@ -3,8 +3,12 @@ package dev.weft.console;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the calls that a console runs, in number and in the bytes of their requests, whose arguments they keep. */
+/** Bounds the calls that a console runs, in number and in the bytes of their arguments, which they keep. */
 final class Room {
+    private static final int BYTES_OF_A_PLACE = 2 << 10;
+
+    private final long allBytes;
+
     // Both are guarded by this.
     private int freePlaces;
     private long freeBytes;
@@ -12,11 +16,12 @@ final class Room {
     Room(int places, long bytes) {
         freePlaces = places;
         freeBytes = bytes;
+        allBytes = bytes;
     }
 
-    /** Null if there is none. A small request needs only a place, so large ones do not keep it out. */
-    synchronized @Nullable Place take(int bodyBytes) {
-        int bytes = bodyBytes > HttpLimits.SMALL_BODY_BYTES ? bodyBytes : 0;
+    /** Null if there is none. A light call needs only a place, and one that is heavier than the whole room gets all of it. */
+    synchronized @Nullable Place take(long weight) {
+        long bytes = Math.clamp(weight - BYTES_OF_A_PLACE, 0, allBytes);
         if (freePlaces == 0 || bytes > freeBytes) {
             return null;
         }
@@ -25,17 +30,17 @@ final class Room {
         return new Place(bytes);
     }
 
-    private synchronized void free(int bytes) {
+    private synchronized void free(long bytes) {
         freePlaces++;
         freeBytes += bytes;
     }
 
     /** It is freed once: by the call's thread, or by its starter if that thread has not begun. */
     final class Place {
-        private final int bytes;
+        private final long bytes;
         private final AtomicBoolean spoken = new AtomicBoolean();
 
-        private Place(int bytes) {
+        private Place(long bytes) {
             this.bytes = bytes;
         }
 

@@ -158,6 +158,8 @@ class AppJsonTest {
 
         Money money();
 
+        Integer boxed();
+
         Leg leg();
 
         Path path();
@@ -272,6 +274,8 @@ class AppJsonTest {
             byDouble    | {"1.0":"a","1.00":"b"}
             byDecimal   | {"1.0":"a","1.00":"b"}
             byDuration  | {"PT1M":"a","PT60S":"b"}
+            boxed       | " "
+            boxed       | ""
             money       | 500
             money       | 5.5
             money       | "5"

@@ -20,12 +20,12 @@ class RoomTest {
     @Test
     void largeRequestsShareTheBytesUntilTheirCallsEnd() {
         Room room = new Room(10, 5_000);
-        Room.Place place = room.take(4_000);
+        Room.Place place = room.take(6_000);
         place.use(() -> {
             place.giveUpIfUnused();
-            assertThat(room.take(4_000)).isNull();
+            assertThat(room.take(6_000)).isNull();
             assertThat(room.take(1_000)).isNotNull();
         });
-        assertThat(room.take(4_000)).isNotNull();
+        assertThat(room.take(6_000)).isNotNull();
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.config;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,12 +25,18 @@ public final class FolderHome {
     public static boolean isCopy(Path dir) {
         try {
             String home = Files.readString(dir.resolve(FILE));
-            return !home.startsWith(keyLine(dir)) && !home.endsWith("\n" + pathLine(dir));
+            return !home.endsWith("\n" + pathLine(dir)) && (!home.startsWith(keyLine(dir)) || isReplaced(home));
         } catch (NoSuchFileException e) {
             return false;
         } catch (IOException e) {
             throw new ConfigException("cannot read " + dir.resolve(FILE) + " (" + e + "); check its owner", e);
         }
+    }
+
+    /** Whether a copy has been put where the folder was. Clients know a cluster by its path, so that one is the original. */
+    private static boolean isReplaced(String home) throws IOException {
+        Path there = Path.of(URI.create(home.lines().toList().getLast())).resolve(FILE);
+        return Files.isReadable(there) && Files.readString(there).equals(home);
     }
 
     private static String keyLine(Path dir) throws IOException {

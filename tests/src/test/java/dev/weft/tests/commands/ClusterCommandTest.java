@@ -8,9 +8,12 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.os.Folders;
+import dev.weft.model.Address;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -113,5 +116,12 @@ class ClusterCommandTest {
         assertThat(note(copy, "c", 0).awaitSuccess()).isEqualTo("note=ac");
         Command.weft("cluster", "down", "--dir", copy).awaitSuccess();
         assertThat(cluster.processes()).allMatch(LocalProcess::alive);
+
+        // A folder whose ports are taken gets new ones, and keeps its data.
+        Address taken = ClusterConfig.load(copy).controllers().getFirst();
+        try (var _ = new ServerSocket(taken.port(), 1, InetAddress.ofLiteral(taken.host()))) {
+            up(copy);
+        }
+        assertThat(note(copy, "d", 0).awaitSuccess()).isEqualTo("note=acd");
     }
 }

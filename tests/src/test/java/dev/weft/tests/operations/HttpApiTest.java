@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.Exposed;
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.local.ClusterSpec;
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
@@ -19,14 +20,18 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.AbstractCollection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -49,13 +54,37 @@ class HttpApiTest {
         public synchronized void put(K key, V value) {
             rows.put(key, value);
         }
+
+        @Exposed
+        public synchronized void accept(Long item) {
+            rows.remove(item);
+        }
     }
 
     @Shared
-    public static class Stock extends Table<Long, Integer> {
+    public static class Stock extends Table<Long, Integer> implements Consumer<Long> {
         @Exposed
         public synchronized int level(long item) {
             return rows.getOrDefault(item, 0);
+        }
+
+        @Exposed
+        public Lane same(Lane lane) {
+            return lane;
+        }
+
+        @Exposed
+        public synchronized String print(List<Map<String, Integer>> manifest, int letters) throws InterruptedException {
+            while (rows.isEmpty()) {
+                wait();
+            }
+            return "x".repeat(letters);
+        }
+
+        @Exposed
+        public synchronized void fill() {
+            rows.put(0L, 0);
+            notifyAll();
         }
 
         @Exposed
@@ -66,6 +95,19 @@ class HttpApiTest {
         @Exposed
         public Map<Yard, Integer> echo(Map<Yard, Integer> levels) {
             return levels;
+        }
+    }
+
+    @Shared
+    public static class Lane extends AbstractCollection<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return List.of("x").iterator();
+        }
+
+        @Override
+        public int size() {
+            return 1;
         }
     }
 
@@ -80,7 +122,8 @@ class HttpApiTest {
 
     @BeforeAll
     static void start() throws InterruptedException {
-        cluster = TestCluster.start("HttpApiTest", 3);
+        cluster = TestCluster.start(
+                "HttpApiTest", ClusterSpec.of(3, List.of(TestCluster.APP)).withJvmOptions(List.of("-Xmx512m")));
         web = Web.start(cluster);
     }
 
@@ -244,6 +287,48 @@ class HttpApiTest {
                 .isEqualTo("succeeded");
         assertThat(web.call(fresh(), 60, body(Stock.class, "level", "7")).field("result"))
                 .isEqualTo("12");
+    }
+
+    /** Shows recheck/04. */
+    @Test
+    void aSharedCollectionIsItsKeyAndAMethodWithTwoBridgesIsOne() throws Exception {
+        assertThat(web.call(key, 60, body(Stock.class, "same", "\"north\"")).text())
+                .contains("\"result\":\"north\"");
+        assertThat(web.call(fresh(), 60, body(Stock.class, "accept", "7")).field("state"))
+                .isEqualTo("succeeded");
+    }
+
+    /** Shows recheck/03. */
+    @Test
+    void argumentsThatOutgrowTheirTextAreRefusedBeforeTheyFillTheHeap() throws Exception {
+        String manifest = "[" + String.join(",", Collections.nCopies(120_000, "{\"a\":1}")) + "], 1";
+        try (Web small = Web.start(cluster, List.of("-Xmx256m"))) {
+            List<Integer> statuses = new ArrayList<>();
+            for (int i = 0; i < 20; i++) {
+                statuses.add(small.call(fresh(), 0, body(Stock.class, "print", manifest))
+                        .status());
+            }
+            assertThat(statuses).startsWith(202).endsWith(429);
+            assertThat(small.call(fresh(), 60, body(Stock.class, "fill", "")).field("state"))
+                    .isEqualTo("succeeded");
+        }
+    }
+
+    /** Shows recheck/02. */
+    @Test
+    void hundredsOfReadersOfALargeResultEndNoNode() throws Exception {
+        web.call(key, 0, body(Stock.class, "print", "[], 1000000"));
+        try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> readers = Stream.generate(() -> callers.submit(
+                            () -> web.get("v1/calls/" + key + "?wait=60").status()))
+                    .limit(600)
+                    .toList();
+            Thread.sleep(2_000); // those that are not waiting by then only make it easier
+            web.call(fresh(), 60, body(Stock.class, "fill", ""));
+            for (Future<Integer> reader : readers) {
+                assertThat(reader.get()).isEqualTo(200);
+            }
+        }
     }
 
     /** Shows connect/02. */

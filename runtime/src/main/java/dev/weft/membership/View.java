@@ -34,6 +34,11 @@ public interface View {
     /** Words for an error message: a recently evicted incarnation's name and why it went. */
     String describeGone(long incarnation);
 
+    /** The first member to have joined under a recently evicted incarnation's name since, or 0. It may be another process. */
+    default long successorOf(long incarnation) {
+        return 0;
+    }
+
     /** Threads that an operator declared dead after {@link #stableEpoch}, with the reasons. */
     Map<ThreadId, String> condemned();
 

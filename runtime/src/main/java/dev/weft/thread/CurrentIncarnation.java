@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ final class CurrentIncarnation {
     private @Nullable Wiring wiring;
     private boolean closed;
 
+    /** The last incarnation's, until the next has begun. */
+    private @Nullable Origin lastOrigin;
+
     /** Dead threads that may still run, and that no present incarnation need list. */
     private final List<ThreadSegment> leftOver = new ArrayList<>();
 
@@ -36,12 +40,17 @@ final class CurrentIncarnation {
 
     void begin(Wiring joined) {
         wiring = joined;
+        if (lastOrigin != null) {
+            joined.threadParts().origin().succeed(lastOrigin);
+            lastOrigin = null;
+        }
         awaitingJoin.forEach(LockSupport::unpark);
     }
 
     void end(String reason) {
         lastExpulsion = reason;
         ifPresent(ended -> {
+            lastOrigin = ended.threadParts().origin();
             leftOver.addAll(ended.segments());
             ended.expel(reason);
         });

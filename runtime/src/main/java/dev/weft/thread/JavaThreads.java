@@ -47,6 +47,10 @@ public final class JavaThreads {
         }
         CompletableFuture<Void> over = new CompletableFuture<>();
         try (var _ = segment.loop().lock()) {
+            if (segment.waitsForLock() && segment.thread() == thread) {
+                segment.interruptJavaThread();
+                return;
+            }
             if (segment.hasHead()
                     || segment.calls.outcall() == null
                     || segment.thread() != thread

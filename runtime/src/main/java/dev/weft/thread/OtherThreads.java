@@ -133,7 +133,7 @@ final class OtherThreads {
         try {
             Lifetime own;
             try (var _ = loop.lock()) {
-                own = thread.origin() == here.local().self ? here.origin().find(thread) : null;
+                own = here.origin().find(thread);
                 query = own == null ? here.joins().ask(thread, false) : null;
             }
             if (query == null) {
@@ -157,8 +157,12 @@ final class OtherThreads {
     }
 
     boolean isBusy(long member) {
+        return isBusy(member, false);
+    }
+
+    boolean isBusy(long member, boolean fails) {
         awaitViewOf(new ThreadId(member, 0));
-        return awaitAnswer(current.awaitThreadParts(here -> here.joins().askBusy(member))
+        return awaitAnswer(current.awaitThreadParts(here -> here.joins().askBusy(member, fails))
                         .reply())
                 .yes();
     }

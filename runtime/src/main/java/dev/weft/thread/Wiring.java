@@ -273,7 +273,8 @@ final class Wiring implements Upcalls {
             case Join join -> origin.join(from, join);
             case Unjoin unjoin -> origin.unjoin(from, unjoin);
             case Joined joined -> joins.answered(joined);
-            case AskBusy ask -> local.send(from, new Joined(ask.query(), Reply.of(isBusy())));
+            case AskBusy ask ->
+                local.send(from, new Joined(ask.query(), Reply.of(ask.failsThreads() ? failThreads() : isBusy())));
             case LoanWrite write -> loans.written(from, write);
             case LoanWritten written -> loans.answered(written);
             case LoanClaim claim -> loans.claimed(from, claim);
@@ -283,10 +284,24 @@ final class Wiring implements Upcalls {
 
     /** Whether a thread would fail if this member left now. */
     private boolean isBusy() {
-        return loans.isBorrowing()
-                || segments.values().stream()
-                        .anyMatch(segment ->
-                                segment.lifetime() == null || !segment.lifetime().ordinary || segment.isInside());
+        return loans.isBorrowing() || segments.values().stream().anyMatch(Wiring::needsMember);
+    }
+
+    private static boolean needsMember(ThreadSegment segment) {
+        return segment.lifetime() == null || !segment.lifetime().ordinary || segment.isInside();
+    }
+
+    /**
+     * At a drain's deadline. Returns whether to go on waiting. The member stays, since only it can keep the locks of a
+     * thread that is stuck.
+     */
+    private boolean failThreads() {
+        for (ThreadSegment segment : segments.values()) {
+            if (needsMember(segment) && !Origin.isInternal(segment)) {
+                segment.kill("the drain of " + local.nameOf(local.self) + " reached its deadline");
+            }
+        }
+        return isBusy() && !fencing.hasStuck();
     }
 
     void viewChanged(View before, View now) {

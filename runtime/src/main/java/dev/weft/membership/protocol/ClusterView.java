@@ -158,6 +158,17 @@ public final class ClusterView implements View, Writable {
                 .orElseGet(() -> "member " + incarnation + " is no longer in the cluster");
     }
 
+    @Override
+    public long successorOf(long incarnation) {
+        return departure(incarnation).stream()
+                .flatMap(gone -> Arrays.stream(roster.peers)
+                        .filter(peer -> peer.incarnation() >= gone.epoch()
+                                && Profile.title(peer.isNode(), peer.name()).equals(gone.title())))
+                .mapToLong(Peer::incarnation)
+                .min()
+                .orElse(0);
+    }
+
     private Optional<Departure> departure(long incarnation) {
         return departures.stream()
                 .filter(departure -> departure.incarnation() == incarnation)

@@ -27,6 +27,10 @@ public record Profile(String name, String machine, boolean isNode, Address addre
 
     /** For logs and errors, such as "node n3". */
     public String title() {
+        return title(isNode, name);
+    }
+
+    static String title(boolean isNode, String name) {
         return (isNode ? "node " : "client ") + name;
     }
 }

@@ -5,6 +5,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.Saves;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.BooleanSupplier;
@@ -57,7 +58,8 @@ public final class Deletions {
             boolean alone = resident.maker() == null
                     && resident.saver() == null
                     && resident.frames.areAllOf(segment)
-                    && !resident.hasWaiters();
+                    && !resident.hasWaiters()
+                    && !resident.isPinnedBeside(segment, Frame.ALL_FIELDS);
             if (alone) {
                 resident.beginMaking(segment, ResidentObject.Making.DELETING);
             }
@@ -89,8 +91,9 @@ public final class Deletions {
                 return true;
             }
             if (segment.loop().nanoTime() - deadline > 0) {
-                throw new RefusedError(resident.ref + " cannot be deleted while another thread waits on it or runs in"
-                        + " it. Let those calls end first.");
+                throw new RefusedError(
+                        resident.ref + " cannot be deleted while another thread waits on it, runs in it or"
+                                + " holds one of its private locks. Let those calls end first.");
             }
             return segment.wakeAt(segment.loop().nanoTime() + Limits.MILLI);
         });

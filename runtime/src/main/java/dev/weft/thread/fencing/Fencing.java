@@ -13,6 +13,7 @@ import dev.weft.thread.message.Message.Dead;
 import dev.weft.thread.message.Message.Stopped;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -267,6 +268,25 @@ public final class Fencing implements TerminationEcho.Cluster {
         return true;
     }
 
+    /**
+     * Comes before the frame takes a private lock or monitor, which may be the copy of one that a dead thread is still under.
+     * A saver, or a thread that has a lock already, does not wait, since the dead thread may be waiting for it.
+     */
+    public void awaitOldLocks(Frame frame) {
+        ThreadSegment segment = frame.segment;
+        if (segment.death() == null
+                && segment.snapshots() == 0
+                && segment.locks().held() <= 0) {
+            segment.await(() -> {
+                if (!frame.resident.isOldLockInUse()) {
+                    return true;
+                }
+                local.retryLater(segment);
+                return false;
+            });
+        }
+    }
+
     private boolean hasUnknownLocks(Ref ref) {
         View view = local.view();
         return view.hasUnknownLocks(ref.shard(view.shards().count()));
@@ -288,6 +308,11 @@ public final class Fencing implements TerminationEcho.Cluster {
                 dead.reviewSoon(thread);
             }
         }
+    }
+
+    /** Whether a dead thread is stuck on this member. */
+    public boolean hasStuck() {
+        return !report.stuck().isEmpty();
     }
 
     /** Brings the report to the barrier up to date. */

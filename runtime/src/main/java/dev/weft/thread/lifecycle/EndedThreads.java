@@ -67,4 +67,8 @@ final class EndedThreads {
         }
         return null;
     }
+
+    long count() {
+        return count;
+    }
 }

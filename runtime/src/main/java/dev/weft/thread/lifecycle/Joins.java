@@ -1,6 +1,7 @@
 package dev.weft.thread.lifecycle;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Message;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Joins {
     /** Completes with the origin's reply, or with a {@link ThreadFailedError} if this member is expelled first. */
-    public record Query(long number, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}
+    public record Query(long number, long member, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}
 
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -41,35 +42,41 @@ public final class Joins {
         this.segments = segments;
     }
 
+    /** A process that has joined again still knows how the threads of its earlier incarnations ended. */
     public Query ask(ThreadId thread, boolean probe) {
-        return ask(thread, probe, number -> new Join(number, thread, probe, true));
+        long successor = !probe && local.isGone(thread.origin()) ? local.view().successorOf(thread.origin()) : 0;
+        return ask(
+                successor != 0 ? successor : thread.origin(),
+                thread,
+                probe,
+                number -> new Join(number, thread, probe, true));
     }
 
     /** As a join, but the thread's result is not sent. */
     public Query askEnd(ThreadId thread) {
-        return ask(thread, false, number -> new Join(number, thread, false, false));
+        return ask(thread.origin(), thread, false, number -> new Join(number, thread, false, false));
     }
 
     /** A member that is gone is not busy. */
-    public Query askBusy(long member) {
-        return ask(new ThreadId(member, 0), true, AskBusy::new);
+    public Query askBusy(long member, boolean fails) {
+        return ask(member, new ThreadId(member, 0), true, number -> new AskBusy(number, fails));
     }
 
-    private Query ask(ThreadId thread, boolean probe, LongFunction<Message> question) {
-        Query query = new Query(++lastNumber, thread, probe, new CompletableFuture<>());
+    private Query ask(long member, ThreadId thread, boolean probe, LongFunction<Message> question) {
+        Query query = new Query(++lastNumber, member, thread, probe, new CompletableFuture<>());
         if (needsNoAnswer(query)) {
             query.reply.complete(originGone(query));
         } else {
             open.put(query.number, query);
-            local.expect(thread.origin(), 1);
-            local.send(thread.origin(), question.apply(query.number));
+            local.expect(member, 1);
+            local.send(member, question.apply(query.number));
         }
         return query;
     }
 
     public void cancel(Query query) {
         if (close(query.number) != null) {
-            local.send(query.thread.origin(), new Unjoin(query.number, query.thread));
+            local.send(query.member, new Unjoin(query.number, query.thread));
         }
     }
 
@@ -83,7 +90,7 @@ public final class Joins {
     /** A segment that holds an application lock between calls is in no call chain, so it watches its origin. */
     public void watch(ThreadSegment segment) {
         if (!watches.containsKey(segment)) {
-            Query query = ask(segment.id, false);
+            Query query = askEnd(segment.id);
             watches.put(segment, query);
             var _ = query.reply.whenComplete((_, expelled) -> {
                 watches.remove(segment);
@@ -121,21 +128,23 @@ public final class Joins {
      * An error is due as soon as the origin is evicted (P6). To say that its thread is not alive must await the fence.
      */
     private boolean needsNoAnswer(Query query) {
-        long origin = query.thread.origin();
-        return query.probe ? local.view().isFenced(origin) : local.isGone(origin);
+        return query.probe ? local.view().isFenced(query.member) : local.isGone(query.member);
     }
 
     private Reply originGone(Query query) {
-        String reason = "thread " + query.thread + " failed or is forgotten, with its origin: ";
-        return query.probe
-                ? Reply.of(false)
-                : Reply.of(Reply.Kind.FAILED, reason + local.view().describeGone(query.thread.origin()));
+        return query.probe ? Reply.of(false) : lostWithOrigin(query.thread, local.view());
+    }
+
+    static Reply lostWithOrigin(ThreadId thread, View view) {
+        return Reply.of(
+                Reply.Kind.FAILED,
+                "thread " + thread + " failed or is forgotten, with its origin: " + view.describeGone(thread.origin()));
     }
 
     private @Nullable Query close(long number) {
         Query query = open.remove(number);
         if (query != null) {
-            local.expect(query.thread.origin(), -1);
+            local.expect(query.member, -1);
         }
         return query;
     }

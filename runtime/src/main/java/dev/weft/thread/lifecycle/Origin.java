@@ -18,7 +18,9 @@ import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ public final class Origin {
     private final ResidentObjects residents;
     private final Meters meters;
     private final EndedThreads endedThreads = new EndedThreads();
+    /** Those of this process's earlier incarnations, the newest first. */
+    private final Map<Long, EndedThreads> endedEarlier = new LinkedHashMap<>();
+
     private final List<ThreadSegment> ordinary = new ArrayList<>();
     private @Nullable Function<Outcome, byte[]> encoder;
     private long lastNumber;
@@ -105,6 +110,10 @@ public final class Origin {
         lifetime.markAuxiliary();
         Objects.requireNonNull(caller.lifetime()).setStandIn(segments.get(lifetime.thread()));
         return lifetime;
+    }
+
+    public static boolean isInternal(ThreadSegment segment) {
+        return segment.lifetime() != null && INTERNAL_NAME.equals(segment.lifetime().name);
     }
 
     public static boolean wasInterrupted(ThreadSegment segment) {
@@ -218,8 +227,25 @@ public final class Origin {
         lifetime.takeJoiners().forEach(joiner -> answer(joiner, lifetime));
     }
 
+    /** Takes over what this process's last incarnation remembers. */
+    public void succeed(Origin last) {
+        encoder = last.encoder;
+        endedEarlier.put(last.local.self, last.endedThreads);
+        long newer = last.endedThreads.count();
+        for (Map.Entry<Long, EndedThreads> earlier : last.endedEarlier.entrySet()) {
+            if (newer < EndedThreads.REMEMBERED && earlier.getValue().count() > 0) {
+                endedEarlier.put(earlier.getKey(), earlier.getValue());
+                newer += earlier.getValue().count();
+            }
+        }
+    }
+
     /** Null if the thread is not remembered. */
     public @Nullable Lifetime find(ThreadId thread) {
+        if (thread.origin() != local.self) {
+            EndedThreads earlier = endedEarlier.get(thread.origin());
+            return earlier == null ? null : earlier.find(thread);
+        }
         ThreadSegment segment = segments.get(thread);
         if (segment == null) {
             return endedThreads.find(thread);
@@ -233,6 +259,8 @@ public final class Origin {
         Lifetime.Joiner joiner = new Lifetime.Joiner(from, join.query(), join.wantsResult());
         if (join.probe()) {
             local.send(from, new Joined(join.query(), Reply.of(lifetime != null && !lifetime.isDone())));
+        } else if (lifetime == null && join.thread().origin() != local.self) {
+            local.send(from, new Joined(join.query(), Joins.lostWithOrigin(join.thread(), local.view())));
         } else if (lifetime == null) {
             local.send(from, new Joined(join.query(), Reply.of(Reply.Kind.REFUSED, forgotten(join.thread()))));
         } else if (lifetime.isDone()) {

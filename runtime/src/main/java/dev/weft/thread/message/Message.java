@@ -36,7 +36,7 @@ public sealed interface Message extends Writable {
             case 10 -> new TellSaved(Baggage.readNumbers(in));
             case 11 -> new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
             case 12 -> new LoanWritten(in.varint(), in.varint());
-            case 13 -> new AskBusy(in.varint());
+            case 13 -> new AskBusy(in.varint(), in.bool());
             case 14 -> new Queued(in.varint());
             case 15 -> new LoanClaim(in.count(), in.count(), in.bytes());
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
@@ -389,10 +389,10 @@ public sealed interface Message extends Writable {
     }
 
     /** Asks whether a thread would fail if the receiver left. {@link Joined} answers. */
-    record AskBusy(long query) implements Message {
+    record AskBusy(long query, boolean failsThreads) implements Message {
         @Override
         public void write(Out out) {
-            out.u8(13).varint(query);
+            out.u8(13).varint(query).bool(failsThreads);
         }
     }
 }

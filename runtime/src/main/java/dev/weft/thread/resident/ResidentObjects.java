@@ -8,6 +8,7 @@ import dev.weft.thread.causality.Causality;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.HeapUse;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -15,6 +16,7 @@ import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +121,8 @@ public final class ResidentObjects {
 
     /** The segment leaves a frame while it holds an application lock, which may be in that object. */
     public void pin(ThreadSegment segment, ResidentObject resident) {
+        Frame frame = Objects.requireNonNull(segment.frame());
+        resident.addPinner(segment, frame.touched() | frame.glanced);
         if (segment.ownLocks().pin(resident)) {
             use(resident);
         }
@@ -127,6 +131,7 @@ public final class ResidentObjects {
     /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
     public void unpinAll(ThreadSegment segment) {
         for (ResidentObject resident : segment.locks().takePinned()) {
+            resident.removePinner(segment);
             if (segment.locks().held() > 0) {
                 discard(resident, "thread " + segment.id + " ended holding a lock inside " + resident.ref);
                 if (resident.body() != null) {

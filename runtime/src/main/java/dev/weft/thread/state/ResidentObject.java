@@ -5,8 +5,10 @@ import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.message.Deps;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,12 @@ public final class ResidentObject extends Monitor {
     Deps runningDeps = Deps.NONE;
 
     private Status status = Status.READY;
+
+    /** The threads that may hold a private lock in it between their calls, with the fields that it may be in. */
+    private Map<ThreadSegment, Long> pinners = Map.of();
+
+    /** Dead threads that may hold a private lock or monitor which an undoing has replaced with a free one. */
+    private volatile List<ThreadSegment> holdersOfOldLocks = List.of();
 
     Making making = Making.NOTHING;
 
@@ -503,12 +511,49 @@ public final class ResidentObject extends Monitor {
             occupants.add(frame.segment);
         }
         occupants.addAll(waiters(Integer.MAX_VALUE));
+        occupants.addAll(pinners.keySet());
         for (ThreadSegment segment : new ThreadSegment[] {holder, maker, saver}) {
             if (segment != null) {
                 occupants.add(segment);
             }
         }
         return List.copyOf(occupants);
+    }
+
+    public void addPinner(ThreadSegment segment, long fields) {
+        if (pinners.isEmpty()) {
+            pinners = new LinkedHashMap<>(2);
+        }
+        pinners.merge(segment, fields, (some, more) -> some | more);
+    }
+
+    public void removePinner(ThreadSegment segment) {
+        pinners.remove(segment);
+    }
+
+    /** Whether another thread than that one may hold a private lock in one of those fields between its calls. */
+    public boolean isPinnedBeside(ThreadSegment segment, long fields) {
+        return pinners.entrySet().stream().anyMatch(pin -> pin.getKey() != segment && (pin.getValue() & fields) != 0);
+    }
+
+    /** It also forgets those that have stopped. */
+    public void addHoldersOfOldLocks(List<ThreadSegment> segments) {
+        List<ThreadSegment> all = new ArrayList<>(holdersOfOldLocks);
+        all.removeIf(known -> known.frame == null && known.locks.held() <= 0);
+        all.addAll(segments);
+        holdersOfOldLocks = all;
+    }
+
+    /** Needs no lock. */
+    public boolean mayHaveOldLocks() {
+        return !holdersOfOldLocks.isEmpty();
+    }
+
+    /** Whether one of them may run under its old lock. One that queues for a JVM monitor may be waiting for the asker. */
+    public boolean isOldLockInUse() {
+        addHoldersOfOldLocks(List.of());
+        return holdersOfOldLocks.stream()
+                .anyMatch(segment -> segment.thread == null || segment.thread.getState() != Thread.State.BLOCKED);
     }
 
     // What other packages may read. The fields' comments say what each means.

@@ -59,12 +59,14 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
      * <pre>
      * NOTHING -> STEP -> NOTHING     a step of {@link #await} is not done, and then is
      * NOTHING -> SOCKET -> NOTHING   the application's code blocks on a socket
+     * NOTHING -> LOCK -> NOTHING     it queues for a private lock, where only its death may interrupt it
      * </pre>
      */
     private enum Wait {
         NOTHING,
         STEP,
-        SOCKET
+        SOCKET,
+        LOCK
     }
 
     final LocalMember local;
@@ -411,6 +413,10 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     // Its interrupt status
 
     public void interruptJavaThread() {
+        if (waitsForLock()) {
+            interrupted = true;
+            return;
+        }
         Thread running = Objects.requireNonNull(thread);
         running.interrupt();
         local.loop.hurry(running);
@@ -447,20 +453,37 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     @Override
     public void beginSocketWait() {
-        try (var _ = local.loop.lock()) {
-            waiting = Wait.SOCKET;
-            interrupted |= Thread.interrupted();
-        }
+        beginWait(Wait.SOCKET);
     }
 
     @Override
     public void endSocketWait() {
+        endWait();
+    }
+
+    /** Until {@link #endWait}, interrupts are kept for the thread, since each would cost it its place in the lock's queue. */
+    public void beginLockWait() {
+        beginWait(Wait.LOCK);
+    }
+
+    private void beginWait(Wait wait) {
+        try (var _ = local.loop.lock()) {
+            waiting = wait;
+            interrupted |= Thread.interrupted();
+        }
+    }
+
+    public void endWait() {
         try (var _ = local.loop.lock()) {
             waiting = Wait.NOTHING;
             if (clearInterrupt()) {
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    public boolean waitsForLock() {
+        return waiting == Wait.LOCK && death == null;
     }
 
     public boolean waitsOnSocket() {

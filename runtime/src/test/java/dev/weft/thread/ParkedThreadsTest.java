@@ -53,10 +53,16 @@ class ParkedThreadsTest {
     @Test
     void aWaitBehindASleepingHolderIsNotReportedAsOverload() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            queue(node, 4, Duration.ofMillis(300));
-            node.awaitTicks(15);
-            assertThat(node.hasSent(Return.class)).isTrue();
-            assertThat(node.hasSent(Queued.class)).isFalse();
+            queue(node, 4, Duration.ofMillis(500));
+            long millis = 0;
+            for (int returned = 0; returned < 4; ) {
+                if (node.next(Return.class, Queued.class) instanceof Queued queued) {
+                    millis += queued.millis();
+                } else {
+                    returned++;
+                }
+            }
+            assertThat(millis).isLessThan(1_000); // they waited for 3 s in all; any report is of the wait for a carrier
         }
     }
 

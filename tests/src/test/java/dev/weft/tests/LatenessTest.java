@@ -1,13 +1,15 @@
 package dev.weft.tests;
 
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.INTERRUPT_LIMIT;
-import static dev.weft.tests.harness.Promises.assertFailsInTime;
 import static dev.weft.tests.harness.Promises.since;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
@@ -29,17 +31,13 @@ class LatenessTest {
         Box gate = boxes.get(0);
         Box needed = boxes.get(1);
         List<String> doomed = List.of(needed.node(), boxes.get(2).node());
-        List<LogicalThread<Long>> queue = startMany(
-                300,
-                () -> gate.locked(() -> {
-                    Thread.sleep(100);
-                    return needed.add(1);
-                }));
-        needed.awaitCount(5);
+        Weft.start(() -> gate.locked(() -> needed.add(1) + needed.awaitCount(2)));
+        needed.awaitCount(1);
+        List<LogicalThread<Long>> queue = startMany(1_500, () -> gate.locked(() -> needed.add(1)));
+        gate.node(); // the queue's calls are ahead of this one
         doomed.forEach(Faults::kill);
-        long lostAt = System.nanoTime();
         try {
-            assertFailsInTime(queue.getLast(), lostAt);
+            assertThatThrownBy(() -> queue.getLast().join(FAILURE_LIMIT)).hasCauseInstanceOf(ThreadFailedError.class);
         } finally {
             doomed.forEach(Faults::start);
         }

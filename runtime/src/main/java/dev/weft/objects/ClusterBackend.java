@@ -12,6 +12,7 @@ import dev.weft.spi.TimerOwner;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.List;
 import java.util.Objects;
@@ -90,7 +91,10 @@ final class ClusterBackend implements Backend {
     @Override
     public LogicalThread<?> currentThread() {
         ThreadId id = threads.current();
-        Objects.requireNonNull(ThreadSegments.of(Thread.currentThread())).markNamed();
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        if (segment != null) {
+            segment.markNamed();
+        }
         return new ThreadHandle<>(space, id, null);
     }
 

@@ -5,10 +5,12 @@ import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.inspect.Metric;
 import dev.weft.model.Ref;
+import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
+import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
@@ -245,16 +247,16 @@ final class Bodies implements Application {
     }
 
     @Override
-    public long restore(Object body, byte[] state, long keep) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         Parts.undoing(Identity.require(body));
-        long replaced = catalog.filling(body, () -> values.restore(body, state, keep));
+        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));
         return replaced;
     }
 
     @Override
     public boolean hasCaches(Object body) {
-        return Identity.require(body).type.hasCaches(body);
+        return Caches.anyIn(body);
     }
 
     @Override

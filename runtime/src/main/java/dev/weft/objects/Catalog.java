@@ -16,7 +16,7 @@ import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the names of shared objects and threads into Java objects, and back. */
@@ -64,13 +64,13 @@ final class Catalog implements Values.References {
      * Reads state into a body. Its inner objects and lambdas get the body back, not a handle to it, and initialisers may use its
      * fields and methods.
      */
-    long filling(Object body, LongSupplier read) {
+    <T> T filling(Object body, Supplier<T> read) {
         Identity identity = Identity.require(body);
         identity.setLoader(Thread.currentThread());
         try {
             return identity.type.mayReachItself
-                    ? ScopedValue.where(FILLING, identity).call(read::getAsLong)
-                    : read.getAsLong();
+                    ? ScopedValue.where(FILLING, identity).call(read::get)
+                    : read.get();
         } finally {
             identity.setLoader(null);
         }

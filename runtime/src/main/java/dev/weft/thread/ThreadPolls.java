@@ -72,6 +72,10 @@ public final class ThreadPolls {
                 throw segment.failure(death);
             }
             requireMonitors(segment, death);
+            if (!CallParts.of(segment).causality().mayRunHandler(segment)) {
+                death.skipHandlers();
+                throw segment.failure(death);
+            }
         }
     }
 

@@ -23,6 +23,7 @@ import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.RemoteHold;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
@@ -304,12 +305,16 @@ public final class ThreadRuntime implements Threads {
         Frame frame = frame();
         if (frame != null) {
             frame.segment.checkStack();
+            frame.locksPrivately();
         }
     }
 
     @Override
     public void checkpoint() {
         ThreadSegment segment = segments.get();
+        if (segment != null && segment.frame() != null) {
+            segment.frame().endPrivateWait();
+        }
         if (segment != null && segment.death() == null) {
             try {
                 CallParts.of(segment).unlocked().checkpoint(segment);
@@ -370,7 +375,14 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void expose() {
-        Frame frame = frame();
+        ThreadSegment segment = segments.get();
+        ResidentObject loading = segment == null ? null : segment.loadingHere();
+        if (loading != null && !loading.isExposed()) {
+            try (var _ = loop.lock()) {
+                loading.markExposed(); // an initialiser runs in no frame, and may give a part a way to the outside
+            }
+        }
+        Frame frame = segment == null ? null : segment.frame();
         if (frame != null && !frame.isExposed()) {
             CallParts.of(frame.segment).causality().expose(frame);
         }

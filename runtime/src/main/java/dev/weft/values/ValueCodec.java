@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;
 import dev.weft.values.flat.FlatCodec;
@@ -76,7 +77,7 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public long restore(Object body, byte[] state, long keep) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         return bodyFields.restore(body, state, keep);
     }
 

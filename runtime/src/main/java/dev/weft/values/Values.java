@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.registry.SharedReferences;
@@ -29,10 +30,10 @@ public interface Values {
     StateDiff compare(Object body, byte[] state, Runnable beforeSave);
 
     /**
-     * Gives the body's fields their values in that state, but for those in the mask {@code keep}. Returns the fields in which a
-     * mutable object had to be replaced, so that a thread may still hold the old one.
+     * Gives the body's fields their values in that state, but for those in the mask {@code keep}. Objects keep their identity
+     * where they can.
      */
-    long restore(Object body, byte[] state, long keep);
+    Replaced restore(Object body, byte[] state, long keep);
 
     /** The names of the fields in the mask, for a message. */
     String fieldNames(Object body, long fields);

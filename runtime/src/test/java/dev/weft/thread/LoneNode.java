@@ -8,6 +8,7 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
+import dev.weft.model.Replaced;
 import dev.weft.model.Stamp;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
@@ -189,7 +190,7 @@ final class LoneNode implements AutoCloseable {
                 if (((Long) arguments[2] & 1) == 0) {
                     put((Counter) arguments[0], arguments[1]);
                 }
-                yield 0L;
+                yield Replaced.NOTHING;
             }
             case "failure" -> throw new AssertionError(arguments[0]);
             default -> false;

@@ -142,6 +142,8 @@ public final class Parts {
         if (frame != null && !frame.isExposed()) {
             watch(Constructions.identityIn(frame));
             CurrentThreads.tell(Threads::expose);
+        } else if (LOADS.get() > 0) {
+            CurrentThreads.tell(Threads::expose);
         }
     }
 

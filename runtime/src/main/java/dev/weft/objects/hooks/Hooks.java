@@ -375,7 +375,7 @@ public final class Hooks {
         CurrentThreads.tell(Threads::locking);
     }
 
-    /** Before a private lock is released, or its condition is awaited. */
+    /** Before a private lock is released. */
     public static void checkpoint() {
         unlocking(null);
     }
@@ -387,6 +387,20 @@ public final class Hooks {
             TaskSignals.unlocking(lock);
         }
         CurrentThreads.tell(Threads::checkpoint);
+    }
+
+    /** Before a wait on a private lock or its condition. */
+    public static void awaiting() {
+        awaitingOn(null);
+    }
+
+    /** The same, if the lock is known. */
+    static void awaitingOn(@Nullable Object lock) {
+        unlocking(lock);
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            frame.beginPrivateWait();
+        }
     }
 
     // Semaphores

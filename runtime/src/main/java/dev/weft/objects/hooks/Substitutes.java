@@ -56,7 +56,7 @@ public final class Substitutes {
     public static void wait(Object monitor, long millis, int nanos) throws InterruptedException {
         Identity identity = Identity.of(monitor);
         if (identity == null) {
-            Hooks.unlocking(monitor);
+            Hooks.awaitingOn(monitor);
             monitor.wait(millis, nanos);
         } else if (millis < 0) {
             throw new IllegalArgumentException("timeout value is negative");

@@ -5,9 +5,7 @@ import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
-import dev.weft.values.jdk.Loggers;
 import dev.weft.values.naming.FormerNames;
-import dev.weft.values.reflect.Fields;
 import dev.weft.wire.In;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.invoke.MethodHandle;
@@ -24,10 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -35,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
 public final class SharedType {
-    private static final List<Class<?>> TOOLS = List.of(
-            Lock.class, ReadWriteLock.class, Condition.class, Executor.class, Thread.class, AutoCloseable.class);
-
     private static final ClassValue<SharedType> TYPES = new ClassValue<>() {
         @Override
         protected SharedType computeValue(Class<?> type) {
@@ -221,18 +212,6 @@ public final class SharedType {
 
     public Object handle(Ref ref) {
         return blank(new Identity(this, ref));
-    }
-
-    /** Whether a transient field holds something that may have been worked out from the state, or lead into it. */
-    public boolean hasCaches(Object body) {
-        return transients.stream().anyMatch(field -> {
-            Object value = Fields.read(field, body);
-            return value != null
-                    && !(field.getType().isPrimitive() && value.equals(Fields.read(field, unused)))
-                    && value.getClass() != Object.class
-                    && !Loggers.isLogger(value.getClass())
-                    && TOOLS.stream().noneMatch(tool -> tool.isInstance(value));
-        });
     }
 
     /** Whether a stamp is out, or any transient field is other than null, zero or false. */

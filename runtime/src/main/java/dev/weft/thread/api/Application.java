@@ -1,6 +1,7 @@
 package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
+import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerOwner.Fired;
@@ -106,16 +107,13 @@ public interface Application {
     /** A call without the monitor has saved the holder's unreleased writes, since both had changed these fields. */
     default void savedWithHolder(Object body, long fields) {}
 
-    /** Whether the body has unsaved data that may reflect its state, and that {@link #restore} would leave stale. */
+    /** Whether the body or a part has a field that is not saved and can hold data, which {@link #restore} would leave stale. */
     default boolean hasCaches(Object body) {
         return false;
     }
 
-    /**
-     * Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. Returns
-     * the fields below which a mutable object was replaced, so that a running method might still refer to the old one.
-     */
-    long restore(Object body, byte[] state, long keep);
+    /** Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. */
+    Replaced restore(Object body, byte[] state, long keep);
 
     /** Comes before {@link #restore} if a thread will go on in the body. It may not change what gets replaced. */
     default void outliving(Object body, byte[] state) {}

@@ -92,6 +92,9 @@ public final class Frames {
                 TaskGroup.left(frame);
                 if (frame.isInHold()) {
                     resident.addToHold(frame.touched());
+                    if (frame.isExposed()) {
+                        resident.exposeHold();
+                    }
                 } else if (segment.death() != null && frame.touched() != 0) {
                     rollbacks.leftDirty(segment, resident, frame.touched());
                 }

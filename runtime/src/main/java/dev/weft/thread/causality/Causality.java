@@ -1,6 +1,7 @@
 package dev.weft.thread.causality;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.SaveTracker.Need;
 import dev.weft.thread.change.History;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
  */
 public final class Causality {
     private static final int MAX_DEPS = 96;
+    private static final long HANDLER_POLL_NANOS = 2 * Limits.MILLI;
 
     private final LocalMember local;
     private final SaveTracker saveTracker;
@@ -177,7 +179,7 @@ public final class Causality {
 
     /** As {@link #exchangeDeps}, for a segment that is on its way out. */
     public static void exchangeDepsOnExit(ThreadSegment segment, ResidentObject resident) {
-        share(segment, resident, segment.deps().union(resident.deps()).union(resident.runningDeps()));
+        share(segment, resident, seenIn(segment, resident));
     }
 
     /** A step: done once everything that the segment has seen is saved. */
@@ -212,13 +214,39 @@ public final class Causality {
         frame.markExposed();
     }
 
+    /**
+     * Whether a dead thread's handler can see nothing that could still be lost. In an exposed frame nothing stands between
+     * it and the outside, so it waits for the saves, for half of its grace at most.
+     */
+    public boolean mayRunHandler(ThreadSegment segment) {
+        Frame frame = segment.frame();
+        if (frame == null || !frame.isExposed()) {
+            return true;
+        }
+        long deadline = local.loop.nanoTime() + Limits.GRACE_NANOS / 2;
+        boolean[] safe = {false};
+        segment.block(() -> {
+            long now = local.loop.nanoTime();
+            Deps open = seenIn(segment, frame.resident).filter(saveTracker.unsaved);
+            safe[0] = hasNothingOpen(segment, frame.resident);
+            if (safe[0] || now - deadline > 0 || open.any(saveTracker.lost) || local.expelled() != null) {
+                return true;
+            }
+            saveTracker.askUnlessExpected(open, now);
+            saveTracker.hurryOwn(open);
+            local.loop.schedule(HANDLER_POLL_NANOS, segment::wake);
+            return false;
+        });
+        return safe[0];
+    }
+
+    private static Deps seenIn(ThreadSegment segment, ResidentObject resident) {
+        return segment.deps().union(resident.deps()).union(resident.runningDeps());
+    }
+
     private boolean hasNothingOpen(ThreadSegment segment, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
-            return resident.unstamped() == null
-                    && !segment.deps()
-                            .union(resident.deps())
-                            .union(resident.runningDeps())
-                            .any(saveTracker.unsaved);
+            return resident.unstamped() == null && !seenIn(segment, resident).any(saveTracker.unsaved);
         }
     }
 

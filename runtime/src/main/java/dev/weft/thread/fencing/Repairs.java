@@ -51,6 +51,10 @@ public final class Repairs {
             if (resident.history() != null) {
                 resident.setHistory(resident.history().without(saveTracker.lost));
             }
+            // A living holder's fields would stay as they are, and its release would save what is void in them.
+            if (resident.holder() != null && !resident.holdIsVoid() && resident.unreleased() != 0) {
+                resident.holder().kill("it held " + resident.ref + " when writes there were undone");
+            }
         };
         rollbacks.undo(resident, () -> Frame.ALL_FIELDS, dropVoidVersions, _ -> {
             resident.setDeps(resident.deps().beyond(undone[0]));

@@ -44,6 +44,7 @@ public final class Rollbacks {
         this.monitors = monitors;
         this.restorer = restorer;
         this.origin = origin;
+        restorer.notifyThrough(monitors::signal);
     }
 
     /** A dead segment leaves fields that it may have changed without the monitor. */
@@ -105,7 +106,8 @@ public final class Rollbacks {
 
     private void freeMonitor(ThreadSegment segment, ResidentObject resident) {
         restorer.voiding(resident);
-        if (needsUndoing(resident, resident.tasks() == null ? resident.heldTouched() : Frame.ALL_FIELDS)) {
+        boolean hasUnmarkedWork = resident.tasks() != null || resident.holdIsExposed();
+        if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
             ThreadSegment undoer = undo(resident, () -> resident.heldTouched(), () -> {}, holder -> {
                 if (holder.death() == null) { // otherwise it is fenced in its turn
                     passOn(holder, resident);
@@ -118,7 +120,7 @@ public final class Rollbacks {
     }
 
     private void passOn(ThreadSegment holder, ResidentObject resident) {
-        if (resident.wasHolderNotified()) {
+        if (resident.takeNotification()) {
             monitors.signal(resident, false);
         }
         monitors.free(holder, resident);

@@ -305,6 +305,7 @@ public final class Monitors {
     private void grant(ThreadSegment segment, ResidentObject resident) {
         residents.use(resident);
         resident.beginHold(segment);
+        resident.holdBegun();
         segment.wake();
         DeadWaiter waiter = segment.death() == null ? null : deadWaiters.get(segment);
         if (waiter != null) {

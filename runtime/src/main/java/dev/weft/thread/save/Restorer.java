@@ -1,6 +1,7 @@
 package dev.weft.thread.save;
 
 import dev.weft.model.Ref;
+import dev.weft.model.Replaced;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -19,6 +20,7 @@ import java.util.function.ToLongFunction;
 /**
  * Takes fields of an object back to its last save. A thread fails if it may have an unsaved change in one of them, and
  * its other changes go too. So does one that may still refer to a part that is replaced. A living holder's fields stay.
+ * Every way of putting state back comes here, and keeps the rule in {@code docs/internals/undoing.md}.
  *
  * <p>The <em>saver</em> is the one thread that may read or replace the whole state for the moment; see
  * {@link Snapshots}. An <em>undoer</em> is a thread of the runtime's that becomes the saver in place of a dead one.
@@ -35,6 +37,18 @@ public final class Restorer {
     private final LocalMember local;
     private final Application app;
     private final ResidentObjects residents;
+
+    /** The monitors are built on the saves, and so come later. */
+    private Notifier notifier = (_, _) -> {};
+
+    /** Notifies one of an object's waiters, or all. Under the lock. */
+    public interface Notifier {
+        void signal(ResidentObject resident, boolean all);
+    }
+
+    public void notifyThrough(Notifier monitors) {
+        notifier = monitors;
+    }
 
     public Restorer(LocalMember local, Application app, ResidentObjects residents) {
         this.local = local;
@@ -87,6 +101,9 @@ public final class Restorer {
             }
             if (resident.holder() == saver) {
                 resident.holdUndone();
+                if (resident.takeNotification()) {
+                    notifier.signal(resident, false);
+                }
             }
         }
     }
@@ -156,7 +173,11 @@ public final class Restorer {
         }
         UnsavedChanges changes = new UnsavedChanges(resident, app.compare(body, state));
         boolean holdGoes = resident.holder() == saver;
-        long kept = holdGoes || resident.holder() == null || resident.holder().death() != null ? 0 : changes.ofHolder();
+        boolean holdStays = !holdGoes
+                && !resident.holdIsVoid()
+                && resident.holder() != null
+                && resident.holder().death() == null;
+        long kept = holdStays ? changes.ofHolder() : 0;
         List<Frame> losers = new ArrayList<>();
         long lent = holdGoes ? changes.lentBy(frame -> frame.group() != null && frame.isInHold()) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
@@ -179,19 +200,41 @@ public final class Restorer {
             app.outliving(body, state);
         }
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
-        if (app.hasCaches(body) && changes.diff.differing(undone) != 0) {
+        boolean differs = changes.diff.differing(undone) != 0;
+        if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident))) && app.hasCaches(body)) {
             giveUp(resident, saver);
             return true;
         }
-        long replaced = app.restore(body, state, ~undone);
+        Replaced replaced = app.restore(body, state, ~undone);
         try (var _ = local.loop.lock()) {
             failAll(
                     saver,
                     resident.frames.all().stream()
-                            .filter(frame -> ((frame.touched() | frame.glanced) & replaced) != 0)
+                            .filter(frame -> mayHold(frame, replaced)
+                                    || (differs && frame.segment != saver && frame.isStrandedByUndoing()))
                             .toList());
+            // The monitor's waiters have seen nothing of the hold, but may have seen anything else.
+            if (differs && (!holdGoes || !losers.isEmpty())) {
+                notifier.signal(resident, true);
+            }
         }
         return true;
+    }
+
+    private static boolean mayHold(Frame frame, Replaced replaced) {
+        return replaced.unmarked()
+                || (replaced.movable() && frame.mayHoldMovedPart())
+                || ((frame.touched() | frame.glanced) & replaced.fields()) != 0;
+    }
+
+    /** No comparison shows a change to a transient field, so it counts whether the hold's code could get at one. */
+    private boolean mayHaveUsedCaches(ThreadSegment holder, ResidentObject resident) {
+        try (var _ = local.loop.lock()) {
+            return resident.holdIsExposed()
+                    || resident.unreleased() != 0
+                    || resident.frames.all().stream()
+                            .anyMatch(frame -> frame.isExposed() && (frame.segment == holder || frame.isUndone()));
+        }
     }
 
     private static boolean hasFrameIn(ThreadSegment saver, ResidentObject resident) {

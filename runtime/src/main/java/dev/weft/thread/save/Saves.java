@@ -320,6 +320,7 @@ public final class Saves {
                 patch = history.patchFrom(resident.history());
             }
             resident.setHistory(history);
+            resident.frames.countSave();
             if (resident.isBorrowed()) {
                 loans.write(resident);
             } else if (patch != null) {

@@ -202,10 +202,11 @@ final class UnsavedChanges {
     /** What an undoing of the hold takes back: also what the holder has changed with no report, and no call has. */
     long toUndoWithHold() {
         long reported = ofHolder();
-        if ((marks & ~reported) == 0) {
+        // A call beside the holder may have moved one of its parts to any field.
+        long unknown = (hold == null ? marks : Frame.ALL_FIELDS) & ~reported;
+        if (unknown == 0) {
             return reported;
         }
-        long unknown = marks & ~reported;
         for (Frame call : calls()) {
             unknown &= ~of(call).all();
         }

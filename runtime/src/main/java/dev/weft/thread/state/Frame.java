@@ -162,6 +162,14 @@ public final class Frame {
     /** Its result could not be sent. */
     private boolean resultRefused;
 
+    // Private locks
+
+    /** It has begun to wait on a private lock or its condition, and has not left that lock since. */
+    private volatile boolean waitsPrivately;
+
+    /** Writes in its object have been undone since it last asked for a private lock. */
+    private volatile boolean mayHaveReadUndone;
+
     // What it counts, and where it is
 
     /**
@@ -183,6 +191,9 @@ public final class Frame {
 
     /** The time that it has spent queueing for monitors. */
     long lockNanos;
+
+    /** Its object's {@link FrameSet#saves} when it began. */
+    private final int savesBefore;
 
     private int tasks;
     private final Ref ref;
@@ -207,6 +218,7 @@ public final class Frame {
         segment = null;
         resident = null;
         outer = null;
+        savesBefore = 0;
     }
 
     Frame(ThreadSegment segment, ResidentObject resident, @Nullable Object body) {
@@ -214,6 +226,7 @@ public final class Frame {
         this.segment = segment;
         this.resident = resident;
         this.outer = segment.frame;
+        this.savesBefore = resident.frames.saves;
         this.body = body;
     }
 
@@ -445,6 +458,44 @@ public final class Frame {
     /** The fields whose parts its code may have in hand. */
     public long held() {
         return resident != null && resident.maker == segment ? ALL_FIELDS : reached | aliased;
+    }
+
+    /**
+     * Whether a local variable may lead to a part that its marks do not. A mark names the field that led to the part, and the
+     * part may have moved since. A comparison with the last save shows only the moves that are not saved.
+     */
+    public boolean mayHoldMovedPart() {
+        return savesBefore != resident.frames.saves && (reached | aliased | glanced) != 0;
+    }
+
+    /** Its code is about to take a private lock, and will read under that what it may wait for. */
+    public void locksPrivately() {
+        if (mayHaveReadUndone) {
+            mayHaveReadUndone = false;
+        }
+    }
+
+    /** Its code is about to wait on a private lock or its condition. It fails if what it waits for may be undone. */
+    public void beginPrivateWait() {
+        waitsPrivately = true;
+        if (mayHaveReadUndone) {
+            try (var _ = segment.loop().lock()) {
+                segment.kill("it was about to wait inside " + ref + " when writes there were undone");
+            }
+            segment.checkAlive();
+        }
+    }
+
+    public void endPrivateWait() {
+        if (waitsPrivately) {
+            waitsPrivately = false;
+        }
+    }
+
+    /** Writes in its object have been undone. Returns whether it waits where no undoing can wake it. */
+    public boolean isStrandedByUndoing() {
+        mayHaveReadUndone = true;
+        return waitsPrivately;
     }
 
     /** Its code may start a parallel stream. */

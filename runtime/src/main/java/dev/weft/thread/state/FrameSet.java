@@ -54,6 +54,13 @@ public final class FrameSet {
         return anyPublished;
     }
 
+    /** How many states have been written. Each may have moved a part that a frame holds. */
+    int saves;
+
+    public void countSave() {
+        saves++;
+    }
+
     void add(Frame frame) {
         frame.next = first;
         if (first != null) {

@@ -39,7 +39,7 @@ public abstract class Monitor {
     @Nullable
     ThreadSegment holder;
 
-    /** The holder was woken by a notify, which must pass on if it dies before releasing. */
+    /** The holder was woken by a notify, which must pass on if its hold is undone. */
     boolean holderNotified;
 
     /** The holder had to queue, and left others in the queue. */
@@ -50,6 +50,9 @@ public abstract class Monitor {
 
     /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
     long heldTouched;
+
+    /** Code of the hold has reached outside the saved state, as any use of a transient field does. */
+    boolean holdIsExposed;
 
     /** The hold is being undone, so nothing of it may be saved. */
     boolean holdIsVoid;
@@ -85,6 +88,32 @@ public abstract class Monitor {
         heldTouched |= holder == null ? 0 : marks;
     }
 
+    /** The holder has run no code under this hold yet. */
+    public final void holdBegun() {
+        holdIsExposed = false;
+        holdMovedParts();
+    }
+
+    /** A holder that has kept a part from before its hold can change that in whatever field it has moved to. */
+    private void holdMovedParts() {
+        for (Frame frame = holder == null ? null : holder.frame; frame != null; frame = frame.outer) {
+            if (frame.resident == this && frame.held() != 0 && frame.mayHoldMovedPart()) {
+                heldTouched = Frame.ALL_FIELDS;
+            }
+        }
+    }
+
+    public final void exposeHold() {
+        holdIsExposed = holder != null;
+    }
+
+    /** Returns whether the holder was notified, once. The caller passes that on. */
+    public final boolean takeNotification() {
+        boolean notified = holderNotified;
+        holderNotified = false;
+        return notified;
+    }
+
     /** All that the hold has changed so far is saved. */
     public final void holdSaved() {
         heldTouched = 0;
@@ -101,6 +130,7 @@ public abstract class Monitor {
         sharedHold = null;
         token = 0; // the old one names a hold that is void
         holdIsVoid = false;
+        holdMovedParts();
     }
 
     /** A call without the monitor is about to change the object. Null if nobody holds the monitor. */
@@ -196,6 +226,10 @@ public abstract class Monitor {
 
     public boolean wasHolderNotified() {
         return holderNotified;
+    }
+
+    public boolean holdIsExposed() {
+        return holdIsExposed;
     }
 
     public long token() {

@@ -1,5 +1,6 @@
 package dev.weft.values.undo;
 
+import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTables;
@@ -44,8 +45,8 @@ public final class BodyFields {
         return new FieldDiff(codecs, graphs, references, tables, byClass.get(body.getClass()), body, state, beforeSave);
     }
 
-    /** Restores all fields but those in {@code keep}. Returns the fields in which a mutable object was replaced. */
-    public long restore(Object body, byte[] state, long keep) {
+    /** Restores all fields but those in {@code keep}. */
+    public Replaced restore(Object body, byte[] state, long keep) {
         return new FieldRestorer(codecs, graphs, body, new SavedCopy(graphs, body, state))
                 .restore(byClass.get(body.getClass()), state, keep, tables);
     }

@@ -1,5 +1,6 @@
 package dev.weft.values.undo;
 
+import dev.weft.model.Replaced;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.graph.EncodedValue;
 import dev.weft.values.graph.GraphCodec;
@@ -13,18 +14,23 @@ import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a body's fields back as they were saved, and replaces as few objects as it can, since threads may still refer to them.
  * A field that has not changed is left alone. One that has is filled again in place as far as final fields lead, since
- * those are certainly the same objects. Below that, objects are replaced. Used once.
+ * those are certainly the same objects. Below that, an object that has not changed stays, and any other is replaced. Used once.
  */
 final class FieldRestorer {
+    /** The search for unchanged objects writes at most this many for each of the state's. */
+    private static final int SEARCH_EFFORT = 16;
+
     private final CodecRegistry codecs;
     private final GraphCodec graphs;
     private final Object body;
@@ -35,6 +41,9 @@ final class FieldRestorer {
 
     private final Reuse reuse;
 
+    /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
+    private List<Object> originals = List.of();
+
     FieldRestorer(CodecRegistry codecs, GraphCodec graphs, Object body, SavedCopy saved) {
         this.codecs = codecs;
         this.graphs = graphs;
@@ -43,8 +52,10 @@ final class FieldRestorer {
         this.reuse = new Reuse(saved.objects().size());
     }
 
-    /** Restores all fields but those in {@code keep}. Returns the fields in which a mutable object was replaced. */
-    long restore(List<BodyField> all, byte[] state, long keep, ObjectTables tables) {
+    /** Restores all fields but those in {@code keep}. */
+    Replaced restore(List<BodyField> all, byte[] state, long keep, ObjectTables tables) {
+        ObjectTable last = tables.maybeTable(body, state);
+        originals = last == null ? List.of() : last.objects();
         Map<BodyField, List<EncodedValue>> changed = pairUnchanged(all);
         // Kept fields go first: what they share with others must not be refilled.
         for (boolean kept : new boolean[] {true, false}) {
@@ -54,24 +65,93 @@ final class FieldRestorer {
                 }
             }
         }
+        boolean searchedAll = pairUnchangedBelow(changed, keep);
+        boolean unmarked =
+                last == null && all.stream().anyMatch(field -> !field.isIn(keep) && mayHoldALookalike(field));
         Object restored = codecs.ofBody(body.getClass()).scratch();
         ObjectTable table = graphs.readCopy(state, restored, body, reuse);
         // A kept field that has changed holds objects that the reader has not met.
         tables.putTable(body, state, changed.keySet().stream().anyMatch(field -> field.isIn(keep)) ? null : table);
         long replaced = 0;
+        boolean movable = false;
         for (BodyField field : all) {
             List<EncodedValue> versions = changed.get(field);
-            if (!field.isIn(keep) && (versions != null || !field.slot.isReference())) {
-                field.slot.copy(restored, body);
-                if (versions != null
-                        && versions.stream()
-                                .flatMap(version -> version.objects().stream())
-                                .anyMatch(this::isLost)) {
+            if (field.isIn(keep) || (versions == null && field.slot.isReference())) {
+                continue;
+            }
+            field.slot.copy(restored, body);
+            if (versions != null) {
+                Object fixed = field.isFixed() ? field.slot.get(saved.body()) : null;
+                for (Object then : unpaired(versions.getFirst())) {
                     replaced |= field.bit;
+                    movable |= then != fixed;
+                    unmarked |= !searchedAll && !codecs.isMutable(then);
+                }
+                replaced |= unpaired(versions.getLast()).stream().anyMatch(codecs::isMutable) ? field.bit : 0;
+            }
+        }
+        return new Replaced(replaced, movable, unmarked);
+    }
+
+    /**
+     * Pairs each saved object of the changed fields with its original, if that and all below it are as they were. A mutable
+     * one that has left the state may have a new owner, and is not taken back. Returns whether it has looked at all.
+     */
+    private boolean pairUnchangedBelow(Map<BodyField, List<EncodedValue>> changed, long keep) {
+        Set<Object> present = Collections.newSetFromMap(new IdentityHashMap<>());
+        changed.values().forEach(versions -> present.addAll(versions.getLast().objects()));
+        long effort = (long) SEARCH_EFFORT * originals.size();
+        for (var field : changed.entrySet()) {
+            for (Object then : field.getKey().isIn(keep)
+                    ? List.of()
+                    : field.getValue().getFirst().objects()) {
+                Object original = partners.containsKey(then) ? null : maybeOriginal(then);
+                if (original == null || partners.containsKey(original)) {
+                    continue;
+                }
+                EncodedValue was = graphs.encode(then);
+                EncodedValue is = graphs.encode(original);
+                if (is.matches(was)
+                        && is.objects().stream().allMatch(part -> present.contains(part) || !codecs.isMutable(part))) {
+                    pairAll(was.objects(), is.objects());
+                }
+                effort -= was.objects().size();
+                if (effort < 0) {
+                    return false;
                 }
             }
         }
-        return replaced;
+        return !originals.isEmpty();
+    }
+
+    private @Nullable Object maybeOriginal(Object then) {
+        Integer number = saved.maybeNumber(then);
+        Object original = number == null || number >= originals.size() ? null : originals.get(number);
+        return original != null && original.getClass() == then.getClass() ? original : null;
+    }
+
+    /** Whether the live object only looks like the saved one, as the new generation of a barrier does. */
+    private boolean isLookalike(Object then, Object now) {
+        Object original = maybeOriginal(then);
+        return original != null && original != now && countsByIdentity(now);
+    }
+
+    private boolean mayHoldALookalike(BodyField field) {
+        Object value = field.slot.isReference() && !field.isFixed() ? field.slot.get(saved.body()) : null;
+        return value != null && saved.maybeNumber(value) != null && countsByIdentity(value);
+    }
+
+    /** A value of the JDK's that cannot change keeps only its equality, and so does one that is resolved. */
+    private boolean countsByIdentity(Object value) {
+        TypeCodec of = codecs.of(value.getClass());
+        return !of.is(TypeCodec.RESOLVES) && (codecs.isMutable(value) || !of.isJdkObject());
+    }
+
+    private List<Object> unpaired(EncodedValue value) {
+        return value.objects().stream()
+                .filter(object ->
+                        !partners.containsKey(object) && (codecs.isMutable(object) || countsByIdentity(object)))
+                .toList();
     }
 
     /** Pairs the objects of each reference field that is as it was. Returns the others, with their values then and now. */
@@ -89,11 +169,12 @@ final class FieldRestorer {
         return changed;
     }
 
-    /** Pairs none if one has another partner: then what the fields share has changed. */
+    /** Pairs none if one has another partner, or is not its original: then what the fields share has changed. */
     private boolean pairAll(List<Object> then, List<Object> now) {
         for (int i = 0; i < then.size(); i++) {
             if (partners.getOrDefault(then.get(i), now.get(i)) != now.get(i)
-                    || partners.getOrDefault(now.get(i), then.get(i)) != then.get(i)) {
+                    || partners.getOrDefault(now.get(i), then.get(i)) != then.get(i)
+                    || isLookalike(then.get(i), now.get(i))) {
                 return false;
             }
         }
@@ -137,9 +218,5 @@ final class FieldRestorer {
         if (number != null) {
             reuse.put(number, now, refill);
         }
-    }
-
-    private boolean isLost(Object object) {
-        return !partners.containsKey(object) && codecs.isMutable(object);
     }
 }

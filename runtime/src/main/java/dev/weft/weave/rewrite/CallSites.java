@@ -52,7 +52,7 @@ final class CallSites {
         String name = call.name().stringValue();
         MethodTypeDesc type = call.typeSymbol();
         if (awaitsCondition(owner, name)) {
-            site.hook("checkpoint");
+            site.hook("awaiting");
         }
         boolean reflects = REFLECTIVE.contains(owner)
                 && call.opcode() != Opcode.INVOKESTATIC

@@ -56,7 +56,7 @@ class FieldDiffTest {
         yard.visits.incrementAndGet();
         yard.gate.opened++;
         yard.gate.passes.put("a", 1);
-        assertThat(codec.restore(yard, saved, 0)).isZero();
+        assertThat(codec.restore(yard, saved, 0).fields()).isZero();
         assertThat(codec.save(yard)).isEqualTo(saved);
         assertThat(List.of(yard.lock, yard.totals, yard.gate, yard.gate.lock, yard.gate.passes, yard.first))
                 .zipSatisfy(before, (now, then) -> assertThat(now).isSameAs(then));
@@ -67,7 +67,7 @@ class FieldDiffTest {
         Crate second = yard.crates.getLast();
         yard.crates.removeFirst();
         second.weight = 9;
-        assertThat(codec.restore(yard, saved, 0)).isEqualTo(bits("crates"));
+        assertThat(codec.restore(yard, saved, 0).fields()).isEqualTo(bits("crates"));
         assertThat(codec.save(yard)).isEqualTo(saved);
         assertThat(yard.crates.getFirst()).isSameAs(yard.first);
         assertThat(second.weight).isEqualTo(9);
@@ -97,7 +97,7 @@ class FieldDiffTest {
         byte[] state = codec.save(shelf);
         shelf.label = new Label(List.of("new"));
         shelf.items.replaceAll(_ -> Optional.of(shelf.label));
-        assertThat(codec.restore(shelf, state, 0)).isZero();
+        assertThat(codec.restore(shelf, state, 0).fields()).isZero();
         assertThat(List.of(shelf.fixed, shelf.label, shelf.items.getFirst())).allMatch(item -> item == Label.BLANK);
         assertThat(shelf.items.get(1)).isEqualTo(Label.BLANK.words).isEqualTo(List.of("-"));
         assertThat(shelf.items.get(2)).isSameAs(Optional.empty());

@@ -2,6 +2,7 @@ package dev.weft.sim.load;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
+import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Application;
@@ -87,9 +88,9 @@ final class FakeApplication implements Application {
     }
 
     @Override
-    public long restore(Object body, byte[] state, long keep) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         ((Body) body).take(Body.read(state), ~keep);
-        return 0;
+        return Replaced.NOTHING;
     }
 
     @Override

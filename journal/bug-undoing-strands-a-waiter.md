@@ -1,0 +1,19 @@
+# An undoing made a waiter's condition true, and did not wake it
+
+**Finds:** `history/03`, `threads/14` and `threads/10`, by a model's tests.
+
+**How it showed.** A waiter slept for ever beside a free place: after a notified thread's release was undone for a lost record (03), after
+its hold was refused (14), and on a private lock after a holder's write was undone (10).
+
+**Cause.** Only the death of a notified holder passed its notification on. No other way of putting state back looked at the waiters.
+
+**Fix.** It is all in `Restorer`, which every undoing goes through. An undone hold passes its notification on. Any other undoing that changes something wakes all
+waiters of the monitor. A thread that waits on a private lock fails, and so does one that is about to and has read under that lock before the undoing.
+
+Waking a private waiter would need its lock, which a dead thread may hold, or an interrupt, which could not be told from a real one.
+Failing only those that had read an undone field does not work: a method with a `synchronized` block keeps no record of the fields that it reads.
+
+**Tests.** `LostWritesTest.aRepairWakesAWaiterWhoseConditionItMakesTrue`, `UndoingTest.aRefusedWaiterPassesItsNotificationOn` and
+`aPrivateWaiterDoesNotSleepOnAnUndoneValue`.
+
+**Cost.** A private waiter fails at any undoing that changes its object, even in fields that it does not wait for.

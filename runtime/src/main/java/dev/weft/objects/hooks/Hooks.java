@@ -329,6 +329,9 @@ public final class Hooks {
             locking();
             return lock;
         }
+        if (identity.isScratch()) {
+            return lock; // no other thread has it
+        }
         ClassInits.requireNone();
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
         hold.threads().enter(identity.ref);

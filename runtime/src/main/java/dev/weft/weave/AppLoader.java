@@ -69,7 +69,7 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
         hierarchy.declareRenames(loader);
         String clash = FormerNames.maybeClash(loader);
         if (clash != null) {
-            throw new IllegalArgumentException(clash);
+            throw new IllegalArgumentException("nothing was changed, because the application is refused. " + clash);
         }
         return loader;
     }

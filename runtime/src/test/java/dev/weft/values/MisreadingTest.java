@@ -9,6 +9,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import javax.tools.ToolProvider;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
@@ -97,20 +98,23 @@ class MisreadingTest {
     /** Shows tools/03. */
     @Test
     void anAddedLambdaDoesNotTakeASavedOnesPlace() throws Exception {
-        String air = "Op<Mode> saved = m -> switch (m) { case AIR -> true; default -> false; };";
-        String sea = air.replace("saved", "transient")
-                .replace("Op<Mode> transient", "transient Op<Mode> added")
-                .replace("AIR", "SEA");
-        assertThat(opened(
-                        "enum Mode { AIR, SEA } " + air,
-                        "enum Mode { SEA, AIR } " + sea + air,
-                        "saved.apply(Mode.AIR)"))
-                .isEqualTo("true");
-        assertThat(opened(air.replace("Mode", "Far"), (sea + air).replace("Mode", "Far"), "saved.apply(Far.AIR)"))
-                .isEqualTo("true");
-        String one = "Op<Integer> saved = n -> switch (n) { case 1 -> true; default -> false; };";
-        assertThat(opened(one, "transient " + one.replace("saved", "added").replace('1', '2') + one, "saved.apply(1)"))
-                .isEqualTo("true");
+        // In one declaration, so that only their numbers tell their names apart.
+        String before =
+                "Op<T> saved = List.<Op<T>>of(x -> switch (x) { case OLD -> true; default -> false; }).getLast();";
+        String after = before.replace("of(", "of(x -> switch (x) { case NEW -> true; default -> false; }, ");
+        for (String[] words : new String[][] {
+            {"Near", "AIR", "SEA", "Near.AIR"}, {"Far", "AIR", "SEA", "Far.AIR"}, {"Integer", "1", "2", "1"}
+        }) {
+            UnaryOperator<String> typed = text -> text.replace("<T>", "<" + words[0] + ">")
+                    .replace("OLD", words[1])
+                    .replace("NEW", words[2]);
+            assertThat(opened(
+                            "enum Near { AIR, SEA } " + typed.apply(before),
+                            "enum Near { SEA, AIR } " + typed.apply(after),
+                            "saved.apply(" + words[3] + ")"))
+                    .as(words[0])
+                    .isEqualTo("true");
+        }
     }
 
     @Test

@@ -152,4 +152,11 @@ class TwoVersionsTest {
     void aLibrarysTableOpensAfterItsKeysHaveChanged() throws Exception {
         check(ADDED_COMPONENT, 0);
     }
+
+    @Test
+    @KnownBug("tools/02")
+    void anEditOfOnlyAKeysHashIsNoticed() throws Exception {
+        assertThat(check(Map.of("static Lane of", "public int hashCode() { return 7 * from + 3; } static Lane of"), 1))
+                .contains("does not find its key");
+    }
 }

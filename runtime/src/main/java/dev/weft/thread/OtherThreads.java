@@ -5,10 +5,12 @@ import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.lifecycle.StartQueue;
 import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Message.Interrupt;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
@@ -100,7 +102,41 @@ final class OtherThreads {
         Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Deps.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
-        awaitAnswer(current.awaitThreadParts(here -> here.interrupts().send(thread, unsaved)));
+        awaitAnswer(
+                unsaved.isEmpty()
+                        ? current.awaitThreadParts(here -> here.interrupts().send(thread))
+                        : interruptAheadOfSaves(runtime.segment(), thread, unsaved));
+    }
+
+    /** Sends the interrupt with the unsaved records, and again without them if they are saved before it is raised. */
+    private CompletableFuture<Void> interruptAheadOfSaves(ThreadSegment segment, ThreadId thread, Deps unsaved) {
+        Interrupts interrupts = ThreadParts.of(segment).interrupts();
+        Interrupt interrupt;
+        CompletableFuture<Void> answer;
+        try (var _ = loop.lock()) {
+            segment.checkAlive();
+            segment.inherit(unsaved);
+            interrupt = interrupts.make(thread, unsaved);
+            answer = interrupts.send(interrupt);
+            var _ = answer.whenComplete((_, _) -> segment.wake());
+        }
+        boolean answered;
+        try {
+            segment.block(() -> {
+                segment.checkAlive();
+                return answer.isDone() || CallParts.of(segment).causality().allSaved(segment);
+            });
+        } finally {
+            try (var _ = loop.lock()) {
+                segment.endSaveWait();
+                answered = answer.isDone();
+                interrupts.withdraw(interrupt);
+            }
+        }
+        try (var _ = loop.lock()) {
+            segment.checkAlive();
+            return answered ? answer : interrupts.sendAgainSaved(interrupt);
+        }
     }
 
     /** All that the segment may have seen of records that are not saved yet. A dead thread has no effect on others. */
@@ -111,7 +147,7 @@ final class OtherThreads {
         }
         try (var _ = loop.lock()) {
             segment.checkAlive();
-            Deps seen = segment.deps().union(segment.inherited());
+            Deps seen = segment.deps();
             return (frame == null ? seen : seen.union(frame.resident.deps()).union(frame.resident.runningDeps()))
                     .filter(ThreadParts.of(segment).saveTracker().unsaved);
         }

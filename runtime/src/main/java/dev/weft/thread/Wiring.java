@@ -118,6 +118,7 @@ final class Wiring implements Upcalls {
     private final Heartbeats heartbeats;
     private final Fencing fencing;
     private final Repairs repairs;
+    private final Monitors monitors;
     private final Failovers failovers;
     private final LargeTransfers transfers;
     private final Arrivals arrivals;
@@ -149,10 +150,10 @@ final class Wiring implements Upcalls {
 
         watcher = new ChangeWatcher(loop, app);
         updates = new ContainerUpdates(local, app, residents);
-        Restorer restorer = new Restorer(local, app, residents);
+        Restorer restorer = new Restorer(local, app, residents, this::signal);
         saves = new Saves(local, app, causality, writer, loans, restorer);
         UnlockedWrites unlocked = new UnlockedWrites(local, app, saves, restorer, meters);
-        Monitors monitors = new Monitors(local, residents, causality, saves, unlocked, meters, this::isStuckIn);
+        monitors = new Monitors(local, residents, causality, saves, unlocked, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
         joins = new Joins(local, segments);
@@ -433,6 +434,10 @@ final class Wiring implements Upcalls {
 
     private void reportToBarrier() {
         fencing.report();
+    }
+
+    private void signal(ResidentObject resident, boolean all) {
+        monitors.signal(resident, all);
     }
 
     private boolean isStuckIn(Ref ref) {

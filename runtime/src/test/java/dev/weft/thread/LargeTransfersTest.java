@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.thread.call.LargeTransfers;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Message.Call;
 import dev.weft.thread.message.Message.Piece;
@@ -53,7 +52,7 @@ class LargeTransfersTest {
             arrived.writeBytes(((Piece) next()).bytes());
         }
         node.underLock(wiring -> {
-            var _ = wiring.interrupts.send(slow.thread(), Deps.NONE);
+            var _ = wiring.interrupts.send(slow.thread());
         });
         call(new byte[] {7});
         assertThat(((Call) next()).payload()).containsExactly(7);

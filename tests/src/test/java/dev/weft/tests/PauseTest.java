@@ -81,25 +81,40 @@ class PauseTest {
     }
 
     @Test
-    void anInterruptDoesNotWaitForItsSendersSave() throws Exception {
+    void anInterruptWaitsForItsSendersSaveOnlyIfTheOutsideCouldSeeIt() throws Exception {
         List<Box> boxes = Box.apart(4);
         Box log = boxes.getFirst();
         List<String> backups = boxes.stream().skip(1).map(Box::node).toList();
-        LogicalThread<Long> target = Weft.start(InterruptTest::sleepUntilInterruptedThenUndisturbed);
+        Box quiet = Box.beside(log);
+        Box arrived = Box.beside(log);
+        LogicalThread<Long> inside = Weft.start(() -> quiet.call(() -> {
+            arrived.add(1);
+            try {
+                Thread.sleep(60_000);
+            } catch (InterruptedException e) {
+                return System.nanoTime();
+            }
+            return 0L;
+        }));
+        LogicalThread<Long> outside = Weft.start(InterruptTest::sleepUntilInterruptedThenUndisturbed);
+        arrived.awaitCount(1);
         backups.forEach(Faults::pause);
         long sentAt = System.nanoTime();
         Weft.start(() -> log.call(() -> {
             log.add(1);
-            target.interrupt();
+            inside.interrupt();
+            outside.interrupt();
             return null;
         }));
         Thread.sleep(800);
-        boolean awaitedTheSave = target.isAlive();
+        boolean awaitedTheSave = inside.isAlive();
+        long resumedAt = System.nanoTime();
         backups.forEach(Faults::resume);
-        assertThat(Duration.ofNanos(target.join() - sentAt)).isLessThan(INTERRUPT_LIMIT);
+        assertThat(Duration.ofNanos(inside.join() - sentAt)).isPositive().isLessThan(INTERRUPT_LIMIT);
         assertThat(awaitedTheSave)
                 .as("the target's end waits for the release that it inherited")
                 .isTrue();
+        assertThat(outside.join()).as("leads/07").isGreaterThan(resumedAt);
     }
 
     @Test

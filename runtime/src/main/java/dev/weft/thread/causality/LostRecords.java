@@ -74,8 +74,7 @@ public final class LostRecords {
                 || (segment.frame() == null && segment.monitors.awaited() == null)) {
             return;
         }
-        Deps doubtful = saveTracker.doubtfulOf(
-                saveTracker.unsavedOf(segment.deps()).union(saveTracker.unsavedOf(segment.inherited())));
+        Deps doubtful = saveTracker.doubtfulOf(saveTracker.unsavedOf(segment.deps()));
         if (doubtful.any(saveTracker.lost)) {
             causality.killFor(segment, doubtful);
         } else if (!doubtful.isEmpty()) {

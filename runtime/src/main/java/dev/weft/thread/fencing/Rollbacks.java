@@ -44,7 +44,6 @@ public final class Rollbacks {
         this.monitors = monitors;
         this.restorer = restorer;
         this.origin = origin;
-        restorer.notifyThrough(monitors::signal);
     }
 
     /** A dead segment leaves fields that it may have changed without the monitor. */

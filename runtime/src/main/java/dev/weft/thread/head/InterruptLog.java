@@ -48,13 +48,14 @@ public final class InterruptLog {
         return true;
     }
 
-    /** Returns false if it has a copy already. */
+    /** Returns false if it has a copy already. One without unsaved records is new, since it can be raised anywhere. */
     public boolean keep(Interrupt interrupt) {
         if (kept == null) {
             kept = new ArrayList<>(1);
         }
         for (Interrupt copy : kept) {
-            if (copy.isCopyOf(interrupt)) {
+            if (copy.isCopyOf(interrupt)
+                    && (copy.deps().isEmpty() || !interrupt.deps().isEmpty())) {
                 return false;
             }
         }

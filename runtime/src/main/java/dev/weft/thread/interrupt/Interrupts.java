@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Any of those members may be paused or cut off, so the {@link InterruptSender} tries other routes. A tracker
  *       that it asks tells it where the head is, now and after each new report. A node that gets a broadcast keeps it
  *       for a moment, in case the head is on its way there.
+ *   <li>A copy with unsaved records is raised only where the head {@linkplain ThreadSegment#canInherit can inherit} them.
+ *       Elsewhere it is dropped, and the sender sends another once they are saved.
  * </ul>
  */
 public final class Interrupts {
@@ -90,12 +92,20 @@ public final class Interrupts {
     // The sender
 
     /**
-     * The future completes once the interrupt is raised, or the thread has ended or failed.
-     *
-     * @param deps the sender's unsaved records, which the thread inherits
+     * The future completes once the interrupt is raised, or the thread has ended or failed. For a sender with nothing unsaved.
      */
-    public CompletableFuture<Void> send(ThreadId thread, Deps deps) {
-        Interrupt interrupt = new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
+    public CompletableFuture<Void> send(ThreadId thread) {
+        return send(make(thread, Deps.NONE));
+    }
+
+    /** A new interrupt, with its sender's unsaved records for the thread to inherit. */
+    public Interrupt make(ThreadId thread, Deps deps) {
+        return new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
+    }
+
+    /** If the interrupt has unsaved records, it may never be raised. So {@link #withdraw} must follow. */
+    public CompletableFuture<Void> send(Interrupt interrupt) {
+        ThreadId thread = interrupt.thread();
         if (view.isFenced(thread.origin()) || raiseIfHere(interrupt)) {
             return Objects.requireNonNullElseGet(passedOn(thread), () -> CompletableFuture.completedFuture(null));
         }
@@ -106,12 +116,22 @@ public final class Interrupts {
                 : sender.send(heardAt, interrupt.on(Leg.TO_HEAD));
     }
 
+    /** Follows {@link #withdraw}, if the interrupt was not acknowledged before its records were saved. */
+    public CompletableFuture<Void> sendAgainSaved(Interrupt first) {
+        return send(new Interrupt(first.thread(), self, first.number(), Deps.NONE, Leg.TO_TRACKER));
+    }
+
+    /** Sends no more copies, and completes the future. Those that are on their way may still be raised. */
+    public void withdraw(Interrupt interrupt) {
+        sender.acknowledged(interrupt.number());
+    }
+
     /**
      * Sends an interrupt after the head, for a segment whose Java thread has got it. The segment has its copy at once:
      * {@code Thread.interrupt()} may have returned, so the head must not come back and go on without it.
      */
     public CompletableFuture<Void> follow(ThreadSegment segment) {
-        CompletableFuture<Void> done = send(segment.id, Deps.NONE);
+        CompletableFuture<Void> done = send(segment.id);
         chase(segment, new Interrupt(segment.id, self, lastNumber, Deps.NONE, Leg.TO_CHAIN));
         return done;
     }
@@ -218,6 +238,9 @@ public final class Interrupts {
             return interrupt.thread().origin() == self;
         }
         if (segment.death() == null && segment.hasHead()) {
+            if (!interrupt.deps().isEmpty() && !segment.canInherit()) {
+                return false;
+            }
             raise(segment, interrupt);
         }
         return segment.death() != null || segment.hasHead();
@@ -259,12 +282,12 @@ public final class Interrupts {
 
     private void raise(ThreadSegment segment, Interrupt interrupt) {
         // This comes before the status, which the thread may act on at once. An interrupt that merges counts too.
-        segment.inheritLater(interrupt.deps());
+        segment.inherit(interrupt.deps());
         if (segment.ownInterrupts().markRaised(interrupt)) {
             segment.interruptJavaThread();
             onRaise.run();
             if (segment.lifetime() != null && segment.lifetime().standIn() != null) {
-                segment.lifetime().passingOn(send(segment.lifetime().standIn().id, interrupt.deps()));
+                segment.lifetime().passingOn(send(segment.lifetime().standIn().id));
             }
         }
     }
@@ -304,6 +327,7 @@ public final class Interrupts {
         List<Interrupt> interrupts = earlier == null ? new ArrayList<>(1) : earlier.interrupts;
         // A sender's newest stands for its others, so a thread that is interrupted without end has a short list.
         interrupts.removeIf(kept -> kept.sender() == interrupt.sender() && kept.number() < interrupt.number());
+        interrupts.removeIf(kept -> kept.isCopyOf(interrupt) && interrupt.deps().isEmpty());
         if (interrupts.stream().noneMatch(interrupt::isCopyOf)) {
             interrupts.add(interrupt);
         }

@@ -163,9 +163,6 @@ public final class Origin {
             try {
                 value = task.call();
             } finally {
-                if (segment.death() == null && segment.inherit()) {
-                    segment.resume(); // it fails if its interrupter's writes are lost
-                }
                 if (segment.death() == null && segment.hasLeaseLapsed()) {
                     segment.await(() -> true); // others may have been told that it has failed
                 }

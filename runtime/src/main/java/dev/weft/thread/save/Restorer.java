@@ -37,23 +37,18 @@ public final class Restorer {
     private final LocalMember local;
     private final Application app;
     private final ResidentObjects residents;
-
-    /** The monitors are built on the saves, and so come later. */
-    private Notifier notifier = (_, _) -> {};
+    private final Notifier notifier;
 
     /** Notifies one of an object's waiters, or all. Under the lock. */
     public interface Notifier {
         void signal(ResidentObject resident, boolean all);
     }
 
-    public void notifyThrough(Notifier monitors) {
-        notifier = monitors;
-    }
-
-    public Restorer(LocalMember local, Application app, ResidentObjects residents) {
+    public Restorer(LocalMember local, Application app, ResidentObjects residents, Notifier notifier) {
         this.local = local;
         this.app = app;
         this.residents = residents;
+        this.notifier = notifier;
     }
 
     /**

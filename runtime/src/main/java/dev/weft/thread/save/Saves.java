@@ -247,10 +247,6 @@ public final class Saves {
     }
 
     private void write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state) {
-        segment.inherit();
-        if (resident.mayHaveInherited()) {
-            resident.passInheritedTo(segment);
-        }
         segment.await(new Write(segment, resident, state));
     }
 

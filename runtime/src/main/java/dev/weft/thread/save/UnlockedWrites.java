@@ -477,8 +477,6 @@ public final class UnlockedWrites {
         try (var _ = local.loop.lock()) {
             if (hasFailedHolder(resident)) {
                 saver.kill("it changed what a failed holder of " + resident.ref + " had changed");
-            } else if (resident.holder() != null) {
-                saver.dependOn(resident.holder().inherited()); // as the holder's own save would
             }
         }
         saver.checkAlive();

@@ -94,9 +94,6 @@ public final class ResidentObject extends Monitor {
     @Nullable
     History history;
 
-    /** A frame here may be of a thread that has {@link ThreadSegment#inherited} records. */
-    boolean mayHaveInherited;
-
     /** The unsaved records that the body or the monitor may reflect. */
     Deps deps;
 
@@ -263,22 +260,6 @@ public final class ResidentObject extends Monitor {
         runningDeps = records;
     }
 
-    /**
-     * Takes the lock. A record may hold what an interrupted thread has written here, so it follows what that thread has
-     * inherited.
-     */
-    public void passInheritedTo(ThreadSegment writer) {
-        try (var _ = writer.loop().lock()) {
-            mayHaveInherited = false;
-            for (Frame frame = frames.first; frame != null; frame = frame.next) {
-                if (!frame.segment.inherited.isEmpty() && frame.segment.death == null) {
-                    writer.dependOn(frame.segment.inherited);
-                    mayHaveInherited = true;
-                }
-            }
-        }
-    }
-
     // Its monitor
 
     /** Moves the segment to the end of the queue, or of the waiters. */
@@ -431,7 +412,6 @@ public final class ResidentObject extends Monitor {
         if (frame.group != null) {
             frames.list(frame);
         }
-        mayHaveInherited |= !segment.inherited.isEmpty();
         frames.add(frame);
         segment.setFrame(frame);
         return frame;
@@ -584,10 +564,6 @@ public final class ResidentObject extends Monitor {
 
     public @Nullable History history() {
         return history;
-    }
-
-    public boolean mayHaveInherited() {
-        return mayHaveInherited;
     }
 
     public Deps deps() {

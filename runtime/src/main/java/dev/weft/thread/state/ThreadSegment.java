@@ -125,9 +125,6 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     @Nullable
     SaveWait saveWait;
 
-    /** The unsaved records that interrupts have brought, until {@link #inherit}. */
-    volatile Deps inherited = Deps.NONE;
-
     public final ReportTrail trail = new ReportTrail();
 
     /** Null while the thread is alive, as far as this member knows. */
@@ -244,7 +241,6 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     public void headLeaves() {
         head = calls.outcall() == null ? Head.BEHIND : Head.AHEAD;
-        inherit();
         locks.updateAnchors(local.self, local.monitorNames);
     }
 
@@ -577,26 +573,19 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         deps = records;
     }
 
-    /** An interrupt has brought its sender's unsaved records. */
-    public void inheritLater(Deps records) {
-        inherited = inherited.union(records);
-        for (Frame open = records.isEmpty() ? null : frame; open != null; open = open.outer) {
-            open.resident.mayHaveInherited = true;
-        }
+    /**
+     * Whether the runtime stands between the head and the outside, so that the head can take on unsaved records while it
+     * runs. Exposed code cannot, and neither can the thread's own, outside all shared objects.
+     */
+    public boolean canInherit() {
+        return frame == null ? lifetime == null : !frame.resident.exposed;
     }
 
-    /**
-     * Makes its interrupters' unsaved records its own, before it writes, leaves this member or ends. Until then they
-     * hold up nothing, so the interrupt has its effects at once. Returns whether there were any.
-     */
-    public boolean inherit() {
-        if (inherited.isEmpty()) {
-            return false;
-        }
-        try (var _ = local.loop.lock()) {
-            deps = deps.union(inherited);
-            inherited = Deps.NONE;
-            return true;
+    /** An interrupt has brought its sender's unsaved records. */
+    public void inherit(Deps records) {
+        dependOn(records);
+        if (activeIn != null) {
+            activeIn.addRunningDeps(records);
         }
     }
 
@@ -759,10 +748,6 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     public @Nullable SaveWait saveWait() {
         return saveWait;
-    }
-
-    public Deps inherited() {
-        return inherited;
     }
 
     public @Nullable Death death() {

@@ -14,7 +14,6 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.interrupt.Interrupts;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
@@ -65,7 +64,7 @@ public final class ThreadQueries {
             case Query.Methods _ -> answerWithAll(meters.methodTotals(), answer);
             case Query.Recent(int minutes, CallTime.Rank by) -> answerWithAll(meters.recentCalls(minutes, by), answer);
             case Query.Interrupt(ThreadId thread) -> {
-                var _ = interrupts.send(thread, Deps.NONE).thenRun(() -> answerWith(thread, answer));
+                var _ = interrupts.send(thread).thenRun(() -> answerWith(thread, answer));
             }
         }
     }

@@ -367,12 +367,7 @@ public final class Workload {
         if (failure == null) {
             succeeded++;
             plan.succeeded = true;
-            // The runtime never sees an ordinary thread end. One that is interrupted outside all shared calls meets
-            // what it
-            // has inherited only at its next call, and until then its interrupt acknowledges nothing.
-            if (!plan.ordinary) {
-                plan.seen = plan.causes();
-            }
+            plan.seen = plan.causes();
             observers.exposed(plan);
         } else if (!(failure instanceof ThreadFailedError)) {
             timeline.crashed(failure);

@@ -1,0 +1,521 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.OnLoad;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.Test;
+
+/** What an undoing leaves: the state of a fresh load, and no thread that goes on with something else or sleeps for ever. */
+@OnCluster
+class UndoingTest {
+    private static final Duration SOON = Duration.ofSeconds(15);
+
+    /** The objects of one test, all on one node, and a gate on another in which their holders fail. */
+    private static final class Scene {
+        private final String tag = freshTag();
+        final Box home = get(Box.class);
+        final List<Box> others = Box.apart(4).stream()
+                .filter(box -> !box.node().equals(home.node()))
+                .toList();
+        final Box gate = others.getFirst();
+        private final List<LogicalThread<?>> doomed = new ArrayList<>();
+
+        private static String freshTag() {
+            Faults.awaitBalance();
+            return "{" + UUID.randomUUID() + "}";
+        }
+
+        <T> T get(Class<T> type) {
+            return Weft.get(type, tag);
+        }
+
+        /** The code must end in {@link #stayIn}. */
+        void doom(Runnable code) {
+            doomed.add(Weft.start(() -> {
+                code.run();
+                return null;
+            }));
+        }
+
+        void awaitDoomed() throws InterruptedException {
+            gate.awaitCount(doomed.size());
+        }
+
+        void fail() throws InterruptedException {
+            awaitDoomed();
+            Faults.kill(gate.node());
+            for (LogicalThread<?> thread : doomed) {
+                assertThatThrownBy(() -> thread.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+            }
+        }
+    }
+
+    private static void stayIn(Box gate) {
+        gate.add(1);
+        try {
+            gate.awaitCount(Long.MAX_VALUE);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static void until(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static String outcome(LogicalThread<?> thread) throws InterruptedException {
+        try {
+            return String.valueOf(thread.join(SOON));
+        } catch (ExecutionException e) {
+            return e.getCause() instanceof ThreadFailedError ? "failed" : e.toString();
+        } catch (TimeoutException e) {
+            return "still waits";
+        }
+    }
+
+    @Shared
+    static class Truck {
+        private final List<String> loaded = new ArrayList<>();
+        private final transient Set<String> index = new HashSet<>();
+
+        @OnLoad
+        void rebuild() {
+            index.addAll(loaded);
+        }
+
+        synchronized void book(String id, Box gate) {
+            if (index.add(id)) {
+                if (gate != null) {
+                    stayIn(gate);
+                }
+                loaded.add(id);
+            }
+        }
+
+        synchronized String show() {
+            return loaded.toString();
+        }
+    }
+
+    /** Its holder leaves no mark at all. */
+    @Shared
+    static class Flag {
+        private transient boolean taken;
+
+        synchronized boolean take(Box gate) {
+            boolean got = !taken;
+            taken = true;
+            if (gate != null) {
+                stayIn(gate);
+            }
+            return got;
+        }
+    }
+
+    /** leads/04 */
+    @Test
+    void aHoldThatChangedOnlyTransientFieldsIsUndone() throws Exception {
+        Scene scene = new Scene();
+        Truck truck = scene.get(Truck.class);
+        Flag flag = scene.get(Flag.class);
+        truck.book("a", null);
+        scene.doom(() -> truck.book("b", scene.gate));
+        scene.doom(() -> flag.take(scene.gate));
+        scene.fail();
+        assertThat(retrying(() -> {
+                    truck.book("b", null);
+                    return truck.show() + " " + flag.take(null);
+                }))
+                .isEqualTo("[a, b] true");
+    }
+
+    /** Its result cannot be sent, so the hold is undone. */
+    abstract static class Spoilable {
+        abstract void work();
+
+        abstract String look();
+
+        synchronized Object workInVain() {
+            work();
+            return new ThreadLocal<>();
+        }
+
+        synchronized String show() {
+            return look();
+        }
+    }
+
+    @Shared
+    static class Total extends Spoilable {
+        private final List<Integer> pallets = new ArrayList<>(List.of(400, 500));
+        private transient int weight;
+
+        @OnLoad
+        void addUp() {
+            weight = pallets.stream().mapToInt(pallet -> pallet).sum();
+        }
+
+        @Override
+        void work() {
+            pallets.clear();
+            weight = 0;
+        }
+
+        @Override
+        String look() {
+            return pallets + " " + weight;
+        }
+    }
+
+    @Shared
+    static class Tariff extends Spoilable {
+        static final class Lane {
+            transient Integer price;
+        }
+
+        /** It keeps the object in the heap. */
+        private final transient Object guard = new Object();
+
+        private final List<Lane> lanes = new ArrayList<>(List.of(new Lane()));
+        private int rate = 2;
+
+        @Override
+        void work() {
+            rate = 9;
+            lanes.getFirst().price = 100 * rate;
+        }
+
+        @Override
+        String look() {
+            synchronized (guard) {
+                return rate + " " + lanes.getFirst().price;
+            }
+        }
+    }
+
+    @Shared
+    static class Manifest extends Spoilable {
+        private final transient StringWriter printed = new StringWriter();
+        private int lines;
+
+        @Override
+        void work() {
+            printed.write("line " + ++lines);
+        }
+
+        @Override
+        String look() {
+            return lines + " [" + printed + "]";
+        }
+    }
+
+    /** state/06 */
+    @Test
+    void transientFieldsStartAgainWhateverTheHolderLeftInThem() throws Exception {
+        Scene scene = new Scene();
+        List<String> shown = new ArrayList<>();
+        for (Spoilable object : List.of(scene.get(Total.class), scene.get(Tariff.class), scene.get(Manifest.class))) {
+            assertThatThrownBy(object::workInVain).isInstanceOf(RefusedError.class);
+            shown.add(retrying(object::show));
+        }
+        assertThat(shown).containsExactly("[400, 500] 900", "2 null", "0 []");
+    }
+
+    static final class Job {
+        int pallets;
+    }
+
+    @Shared
+    static class Yard {
+        private final Deque<Job> pending = new ArrayDeque<>();
+        private final List<Job> active = new ArrayList<>();
+        private int free = 10;
+
+        /** It keeps the object in the heap. */
+        final transient Object guard = new Object();
+
+        private boolean open;
+
+        synchronized int load(int pallets, Box gate) {
+            Job job = new Job();
+            pending.add(job);
+            try {
+                while (!open) {
+                    wait();
+                }
+            } catch (InterruptedException e) {
+                throw new AssertionError(e);
+            }
+            free -= pallets;
+            job.pallets += pallets;
+            if (gate != null) {
+                stayIn(gate);
+            }
+            return job.pallets;
+        }
+
+        synchronized boolean assign() {
+            return !pending.isEmpty() && active.add(pending.remove());
+        }
+
+        synchronized Object addInVain(int toTheFirst) {
+            active.add(new Job());
+            active.getFirst().pallets += toTheFirst;
+            return new ThreadLocal<>();
+        }
+
+        synchronized void open() {
+            open = true;
+            notifyAll();
+        }
+
+        synchronized String show() {
+            return free + " free, " + active.getFirst().pallets + " loaded";
+        }
+    }
+
+    /** core/06 */
+    @Test
+    void aWaiterKeepsItsMovedPartOrFails() throws Exception {
+        List<String> found = new ArrayList<>();
+        for (int change : new int[] {0, 1}) {
+            Yard yard = new Scene().get(Yard.class);
+            LogicalThread<Integer> loader = Weft.start(() -> yard.load(5, null));
+            until(yard::assign);
+            assertThatThrownBy(() -> yard.addInVain(change)).isInstanceOf(RefusedError.class);
+            yard.open();
+            found.add(outcome(loader) + ": " + yard.show());
+        }
+        assertThat(found).containsExactly("5: 5 free, 5 loaded", "failed: 10 free, 0 loaded");
+    }
+
+    /** core/07 */
+    @Test
+    void aDeadHoldersWriteToAMovedPartIsUndone() throws Exception {
+        Scene scene = new Scene();
+        Yard yard = scene.get(Yard.class);
+        scene.doom(() -> yard.load(4, scene.gate));
+        until(yard::assign);
+        yard.open();
+        scene.fail();
+        assertThat(retrying(yard::show)).isEqualTo("10 free, 0 loaded");
+    }
+
+    record Ticket(String truck) {}
+
+    @Shared
+    static class Line {
+        private final Deque<Ticket> line = new ArrayDeque<>();
+        private Ticket next = new Ticket("first");
+        private boolean open;
+
+        @SuppressWarnings("ReferenceEquality") // that is the point
+        synchronized String enter() throws InterruptedException {
+            Ticket mine = new Ticket("T-1");
+            Ticket generation = next;
+            line.add(mine);
+            while (!open || line.peek() != mine) {
+                wait();
+            }
+            return next == generation ? "entered" : "entered in another generation";
+        }
+
+        synchronized Object prebookInVain(String generation) {
+            line.add(new Ticket("T-2"));
+            next = new Ticket(generation);
+            return new ThreadLocal<>();
+        }
+
+        synchronized boolean isEmpty() {
+            return line.isEmpty();
+        }
+
+        synchronized void open() {
+            open = true;
+            notifyAll();
+        }
+    }
+
+    /** core/08. A generation that looks like the old one is another object all the same. */
+    @Test
+    void immutableObjectsKeepTheirIdentity() throws Exception {
+        for (String generation : List.of("second", "first")) {
+            Line line = new Scene().get(Line.class);
+            LogicalThread<String> waiter = Weft.start(line::enter);
+            until(() -> !line.isEmpty());
+            assertThatThrownBy(() -> line.prebookInVain(generation)).isInstanceOf(RefusedError.class);
+            line.open();
+            assertThat(outcome(waiter)).as(generation).isEqualTo("entered");
+        }
+    }
+
+    @Shared
+    static class Berths {
+        private final Object monitor = new Object();
+        private final ReentrantLock lock = new ReentrantLock();
+        private final Condition freed = lock.newCondition();
+        private int free = 1;
+
+        synchronized void take(Box gate) {
+            free--;
+            stayIn(gate);
+        }
+
+        String awaitOnMonitor(Box arrived) throws InterruptedException {
+            synchronized (monitor) {
+                while (free == 0) {
+                    arrived.add(1);
+                    monitor.wait();
+                }
+                return "served";
+            }
+        }
+
+        String awaitOnCondition(Box arrived) throws InterruptedException {
+            lock.lock();
+            try {
+                while (free == 0) {
+                    arrived.add(1);
+                    freed.await();
+                }
+                return "served";
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** threads/10 */
+    @Test
+    void aPrivateWaiterDoesNotSleepOnAnUndoneValue() throws Exception {
+        Scene scene = new Scene();
+        Berths berths = scene.get(Berths.class);
+        Box arrived = scene.home;
+        scene.doom(() -> berths.take(scene.gate));
+        scene.awaitDoomed();
+        LogicalThread<String> one = Weft.start(() -> berths.awaitOnMonitor(arrived));
+        LogicalThread<String> other = Weft.start(() -> berths.awaitOnCondition(arrived));
+        arrived.awaitCount(2);
+        scene.fail();
+        assertThat(List.of(outcome(one), outcome(other))).isSubsetOf("served", "failed");
+    }
+
+    @Shared
+    static class Jobs {
+        private final Deque<Object> jobs = new ArrayDeque<>();
+        private Object note;
+        private int waiting;
+
+        synchronized void put(String job) {
+            jobs.add(job);
+            notify();
+        }
+
+        synchronized Object take(String spoilt) throws InterruptedException {
+            waiting++;
+            while (jobs.isEmpty()) {
+                wait();
+            }
+            Object job = jobs.remove();
+            note = spoilt.equals("state") ? new ThreadLocal<>() : note;
+            return spoilt.equals("result") ? new ThreadLocal<>() : job;
+        }
+
+        synchronized int waiting() {
+            return waiting;
+        }
+    }
+
+    /** threads/14 */
+    @Test
+    void aRefusedWaiterPassesItsNotificationOn() throws Exception {
+        for (String spoilt : List.of("result", "state")) {
+            Jobs jobs = new Scene().get(Jobs.class);
+            LogicalThread<Object> first = Weft.start(() -> jobs.take(spoilt));
+            until(() -> jobs.waiting() == 1);
+            LogicalThread<Object> second = Weft.start(() -> jobs.take("nothing"));
+            until(() -> jobs.waiting() == 2);
+            jobs.put("job");
+            assertThatThrownBy(first::join).hasCauseInstanceOf(RefusedError.class);
+            assertThat(outcome(second)).as(spoilt).isEqualTo("job");
+        }
+    }
+
+    private static final class Log {
+        static final Queue<String> LINES = new ConcurrentLinkedQueue<>();
+    }
+
+    static final class Audit {
+        private final transient Queue<String> lines = Log.LINES;
+    }
+
+    @Shared
+    static class Ledger {
+        private final Audit audit = new Audit();
+        private int booked;
+        transient boolean spoilt;
+
+        void book() {
+            int number;
+            synchronized (this) {
+                number = ++booked;
+            }
+            audit.lines.add("booked " + number);
+        }
+
+        synchronized Object bookInVain() {
+            booked++;
+            spoilt = true;
+            return new ThreadLocal<>();
+        }
+    }
+
+    /** threads/08. The undoing has the ledger loaded, so that no frame of its has read the static. */
+    @Test
+    void aPartsTransientFieldShowsNoUnsavedRelease() throws Exception {
+        Scene scene = new Scene();
+        Box home = scene.home;
+        List<String> backups = scene.others.stream().map(Box::node).toList();
+        Ledger ledger = scene.get(Ledger.class);
+        assertThatThrownBy(ledger::bookInVain).isInstanceOf(RefusedError.class);
+        backups.forEach(Faults::pause);
+        LogicalThread<?> booker = Weft.start(() -> {
+            ledger.book();
+            return null;
+        });
+        Thread.sleep(600);
+        String early = home.call(() -> Log.LINES.toString());
+        backups.forEach(Faults::resume);
+        booker.join();
+        assertThat(List.of(early, home.call(() -> Log.LINES.toString()))).containsExactly("[]", "[booked 1]");
+    }
+}

@@ -14,4 +14,4 @@ Saving the hashes was the other way. It would not have opened the states that ar
 
 **Cost.** A small key's state is read for each question, where it was loaded once.
 
-**Open.** A key whose `hashCode` is `synchronized`, or reads a transient field of a class with a hook, is still loaded, and its keys in turn.
+**Open.** A key whose `hashCode` has a `synchronized` block, or reads a transient field of a class with a hook, is still loaded, and its keys in turn.

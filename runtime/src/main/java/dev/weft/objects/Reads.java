@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operation that has no effect, and takes no monitor, may look at. That is {@code hashCode} or {@code equals}, by their
+ * What an operation that has no effect, and has no {@code synchronized} block, may look at. That is {@code hashCode} or {@code equals}, by their
  * contract; the reading of a field; or a method whose code shows it.
  *
  * @param transients a transient field of its object
@@ -95,7 +95,6 @@ record Reads(boolean transients, boolean searches) {
                     .toList();
             if (followed.add(signature)) {
                 for (MethodModel method : methods) {
-                    locks |= method.flags().has(AccessFlag.SYNCHRONIZED);
                     ClassFiles.code(method).forEach(this::see);
                 }
             }

@@ -454,7 +454,7 @@ class MakingTest {
             }
         }
 
-        String name() {
+        synchronized String name() {
             return Objects.requireNonNull(tags.get("name"));
         }
 

@@ -14,6 +14,8 @@ import java.io.CharArrayWriter;
 import java.io.StringWriter;
 import java.util.Formatter;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,15 @@ public final class TaskSignals {
         return Parts.isClaimed(lock)
                 || (frame != null
                         && frame.hasBody()
-                        && Parts.partsNow(Constructions.identityIn(frame)).contains(lock));
+                        && Parts.partsNow(Constructions.identityIn(frame)).stream()
+                                .anyMatch(part -> isOrHas(part, lock)));
+    }
+
+    private static boolean isOrHas(Object part, Object lock) {
+        return switch (part) {
+            case ReentrantReadWriteLock both -> both.writeLock() == lock || both.readLock() == lock || part == lock;
+            case StampedLock stamped -> stamped.asWriteLock() == lock || stamped.asReadLock() == lock || part == lock;
+            default -> part == lock;
+        };
     }
 }

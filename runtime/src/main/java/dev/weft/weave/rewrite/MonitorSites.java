@@ -132,7 +132,12 @@ final class MonitorSites {
             code.goto_(done);
             return true;
         } else if (element instanceof ReturnInstruction && site.is(ClassFile.ACC_SYNCHRONIZED)) {
-            site.hook("checkpoint");
+            if (site.is(ClassFile.ACC_STATIC) || !site.operands.thisIsFixed) {
+                site.hook("checkpoint");
+            } else {
+                code.aload(0);
+                site.hook("releasing");
+            }
         }
         return false;
     }

@@ -10,6 +10,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.MethodTypeDesc;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,9 @@ final class SignalSites {
             return;
         }
         boolean hasReceiver = !constructs && call.opcode() != Opcode.INVOKESTATIC;
+        if (hasReceiver && JdkEffects.isAccessor(owner) && showTarget(call, owner, name)) {
+            return;
+        }
         boolean isContainer = hasReceiver && isContainer(owner);
         if (isContainer && CallSites.blocks(owner, name)) {
             showReceiver(call, "listening");
@@ -87,6 +91,22 @@ final class SignalSites {
             site.code.aconst_null();
             site.hook("publishing");
         }
+    }
+
+    /** A field updater or the like signals in its first argument. False if this call has no such target. */
+    private boolean showTarget(InvokeInstruction call, String owner, String name) {
+        MethodTypeDesc type = call.typeSymbol();
+        if (name.startsWith("get") && !name.startsWith("getAnd")) {
+            return true;
+        }
+        if (type.parameterCount() == 0 || !JdkEffects.changesArgument(owner, name, type, 0)) {
+            return false;
+        }
+        int[] slots = site.storeArguments(type);
+        site.code.aload(slots[0]);
+        site.hook("publishingIn");
+        site.loadArguments(type, slots);
+        return true;
     }
 
     private static boolean signals(String container, String method) {

@@ -143,6 +143,7 @@ final class Bodies implements Application {
             } finally {
                 space.threads.telling(true);
             }
+            refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
             return reply(frame, result, operation);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);

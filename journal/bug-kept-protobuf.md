@@ -7,7 +7,8 @@ Find `field/17`, found by a model's test.
 **Cause.** Such a message reaches the process's descriptors, which so become parts. They are messages too, whose getters keep the texts that
 they decode, and the barrier took that for a stranger's change.
 
-**Fix.** A message is immutable, so a store in one of its methods without parameters only fills a cache.
+**Fix.** A message is immutable, so a store in one of its methods without parameters only fills a cache. The same goes for descriptors,
+which in protobuf 4 keep their options; the first fix had only been tried with version 3.
 
 **Test.** `UnseenChangesTest.aKeptProtocolBufferLeavesOthersReadable`.
 

@@ -27,12 +27,16 @@ public final class CacheStores {
     /** A protocol buffer's message is immutable. Its getters keep sizes, and texts that they have decoded. */
     private static final String MESSAGE = "com/google/protobuf/AbstractMessage";
 
+    /** So are its descriptors, which keep their resolved options. */
+    private static final String DESCRIPTORS = "com/google/protobuf/Descriptors$";
+
     private CacheStores() {}
 
     /** Whether a store into the field by this method of the class only fills a cache. */
     public static boolean fillsCache(Hierarchy hierarchy, ClassModel owner, MethodModel method, FieldInfo field) {
+        String name = owner.thisClass().asInternalName();
         if (method.methodTypeSymbol().parameterCount() == 0
-                && hierarchy.isSubtype(owner.thisClass().asInternalName(), MESSAGE)) {
+                && (hierarchy.isSubtype(name, MESSAGE) || name.startsWith(DESCRIPTORS))) {
             return true;
         }
         return isGetterOf(hierarchy, method, field)

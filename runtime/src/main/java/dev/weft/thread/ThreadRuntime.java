@@ -162,6 +162,11 @@ public final class ThreadRuntime implements Threads {
         return others.isBusy(member);
     }
 
+    /** Has that member fail its threads, and returns whether it is still busy. One that has a stuck thread is not. */
+    public boolean failThreadsOn(long member) {
+        return others.isBusy(member, true);
+    }
+
     /** What a unit test may do to a runtime that is alone in its cluster. */
     public TestControls controls() {
         return new TestControls(this, current, timerClock);
@@ -305,6 +310,9 @@ public final class ThreadRuntime implements Threads {
         Frame frame = frame();
         if (frame != null) {
             frame.segment.checkStack();
+            if (frame.resident.mayHaveOldLocks()) {
+                CallParts.of(frame.segment).fencing().awaitOldLocks(frame);
+            }
             frame.locksPrivately();
         }
     }

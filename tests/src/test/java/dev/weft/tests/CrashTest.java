@@ -50,6 +50,10 @@ class CrashTest {
             return Weft.nodeName();
         }
 
+        boolean isLocked() {
+            return lock.isLocked();
+        }
+
         /** Under its private lock. */
         long sleep(Duration time) throws InterruptedException {
             lock.lock();
@@ -224,22 +228,20 @@ class CrashTest {
                 HANDLER.acquireUninterruptibly();
             }
         }));
-        arrived.awaitCount(1);
-        Thread.sleep(300); // the head is on its way back from telling us
+        while (!safe.isLocked()) {
+            Thread.onSpinWait();
+        }
         String node = called.node();
         long killedAt = System.nanoTime();
         Faults.kill(node);
         assertFailsInTime(thread, killedAt);
 
-        // The origin gives its error without waiting for the other nodes to unwind.
-        while (!outer.call(() -> HANDLER.hasQueuedThreads())) {
-            assertThat(since(killedAt))
-                    .as("the time until the handler is stuck")
-                    .isLessThan(FAILURE_LIMIT);
-        }
         assertThat(Weft.start(held::node).join(FAILURE_LIMIT))
                 .as("a call without the monitor is served")
                 .isNotEqualTo(node);
+        assertThat(outer.call(() -> HANDLER.hasQueuedThreads()))
+                .as("the handler is stuck")
+                .isTrue();
         LogicalThread<Long> rival = Weft.start(held::count);
         LogicalThread<Long> privateRival = Weft.start(() -> safe.sleep(Duration.ZERO));
         Thread.sleep(5_000);
@@ -276,6 +278,9 @@ class CrashTest {
         assertFailsInTime(thread, killedAt);
 
         assertThat(Weft.start(held::node).join(FAILURE_LIMIT)).isNotEqualTo(node);
+        assertThat(outer.call(() -> HANDLER.hasQueuedThreads()))
+                .as("the handler is stuck")
+                .isTrue();
         LogicalThread<Long> rival = Weft.start(held::count);
         Thread.sleep(5_000);
         assertThat(rival.isAlive()).as("the lock is still held").isTrue();

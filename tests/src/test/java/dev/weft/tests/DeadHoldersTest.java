@@ -1,6 +1,7 @@
 package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +23,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -29,6 +32,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +41,7 @@ import org.junit.jupiter.api.Test;
 @OnCluster
 class DeadHoldersTest {
     private static final Semaphore SIGNAL = new Semaphore(0);
+    private static final Semaphore LIBRARY = new Semaphore(0);
 
     private static <T> FutureTask<T> ordinary(Callable<T> task) {
         FutureTask<T> future = new FutureTask<>(task);
@@ -221,6 +226,106 @@ class DeadHoldersTest {
             }
         }
         assertThat(Files.readString(Path.of(file))).isEmpty();
+    }
+
+    /** core/10 */
+    @Test
+    void aThreadThatHadSucceededIsJoinedAfterItsOriginHasJoinedAgain() throws Exception {
+        Box origin = Box.fresh();
+        String node = origin.node();
+        String id = origin.call(() -> {
+            LogicalThread<Integer> thread = Weft.start(() -> 7);
+            thread.join();
+            return thread.id();
+        });
+        pauseUntilEvicted(node, origin);
+        assertThat(Weft.thread(id).join(EVENTUALLY)).isEqualTo(7);
+    }
+
+    /** Returns once the node has joined again. */
+    private static void pauseUntilEvicted(String node, Box onIt) throws Exception {
+        Faults.pause(node);
+        retrying(onIt::node);
+        Faults.resume(node);
+        retrying(() -> Stream.generate(Box::fresh)
+                .filter(box -> box.node().equals(node))
+                .findFirst()
+                .isPresent());
+    }
+
+    @Test
+    @KnownBug("history/04")
+    void aNodeThatHasJoinedAgainKeepsTheLocksOfItsStuckThreads() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Box lock = boxes.get(0);
+        Box stuckIn = boxes.get(1);
+        String node = stuckIn.node();
+        Weft.start(() -> lock.locked(() -> stuckIn.call(() -> {
+            LIBRARY.acquireUninterruptibly();
+            return 0;
+        })));
+        while (!stuckIn.call(() -> LIBRARY.hasQueuedThreads())) {
+            Thread.sleep(10);
+        }
+        pauseUntilEvicted(node, stuckIn);
+        try {
+            assertThatThrownBy(() -> Weft.start(lock::count).join(Duration.ofSeconds(1)))
+                    .isInstanceOf(TimeoutException.class);
+        } finally {
+            Faults.kill(node);
+        }
+    }
+
+    @Test
+    @KnownBug("history/01")
+    void waitersHandlersTakeTurnsAlsoIfTheMonitorsNodeIsLost() throws Exception {
+        Box dock = Box.fresh();
+        String node = dock.node();
+        List<String> steps = new CopyOnWriteArrayList<>();
+        List<FutureTask<Long>> waiters = Stream.generate(() -> ordinary(() -> {
+                    synchronized (dock) {
+                        try {
+                            return dock.awaitCount(dock.add(1) + 100);
+                        } finally {
+                            steps.add("in");
+                            Thread.sleep(500);
+                            steps.add("out");
+                        }
+                    }
+                }))
+                .limit(2)
+                .toList();
+        dock.awaitCount(2);
+        Faults.kill(node);
+        waiters.forEach(DeadHoldersTest::assertFails);
+        assertThat(steps).containsExactly("in", "out", "in", "out");
+    }
+
+    @Test
+    @KnownBug("stuck-handler")
+    void aStuckHandlerKeepsNoLockOfALostNodeThatItsThreadNeverTook() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Box outer = boxes.get(0);
+        Box called = boxes.get(1);
+        Box untouched = Box.beside(called);
+        String node = called.node();
+        Weft.start(() -> outer.call(() -> {
+            try {
+                return called.awaitCount(called.add(1) + 1);
+            } finally {
+                LIBRARY.acquireUninterruptibly();
+            }
+        }));
+        called.awaitCount(1);
+        Faults.kill(node);
+        try {
+            assertThat(Weft.start(untouched::count).join(FAILURE_LIMIT)).isZero();
+        } finally {
+            outer.call(() -> {
+                LIBRARY.release();
+                return 0;
+            });
+        }
     }
 
     @Shared

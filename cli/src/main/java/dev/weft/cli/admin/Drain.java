@@ -10,8 +10,10 @@ import dev.weft.placement.DrainRules;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +29,7 @@ final class Drain {
     private final Admin admin;
     private final Tool tool;
     private final Duration deadline;
+    private final Set<Long> overdue = new HashSet<>();
     private final Progress progress = new Progress(Console::say);
 
     /** @param deadline after which threads that are still on a node are failed */
@@ -94,6 +97,17 @@ final class Drain {
         return Tool.retrying(() -> tool.threads().isBusy(member.incarnation()));
     }
 
+    /** Returns whether it is still busy. */
+    private boolean failThreadsOn(MemberInfo node) throws InterruptedException {
+        if (!isBusy(node)) {
+            return false;
+        }
+        if (overdue.add(node.incarnation())) {
+            sayDeadlineHasPassed(node.profile().name());
+        }
+        return Tool.retrying(() -> tool.threads().failThreadsOn(node.incarnation()));
+    }
+
     private static void sayDeadlineHasPassed(String name) {
         Console.say("the deadline has passed; failing the threads that are still on " + name);
     }
@@ -113,11 +127,7 @@ final class Drain {
                 }
                 return Optional.of(name + " serves " + node.primaries() + " shards and holds " + node.copies());
             }
-            if (isBusy(node)) {
-                if (late) {
-                    sayDeadlineHasPassed(name);
-                    admin.evict(node.incarnation(), Tool.ANSWER_LIMIT);
-                }
+            if (late ? failThreadsOn(node) : isBusy(node)) {
                 return Optional.of("threads are still on " + name);
             }
         }

@@ -9,6 +9,7 @@ import dev.weft.objects.task.Tasks;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
@@ -119,7 +120,9 @@ public final class Substitutes {
         boolean interrupted = false;
         while (true) {
             try {
-                lock.lockInterruptibly();
+                if (!lock.tryLock(0, TimeUnit.NANOSECONDS)) {
+                    queueFor(lock);
+                }
                 break;
             } catch (InterruptedException e) {
                 Hooks.woke();
@@ -128,6 +131,16 @@ public final class Substitutes {
         }
         if (interrupted) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void queueFor(Lock lock) throws InterruptedException {
+        ThreadSegment segment = Objects.requireNonNull(CurrentThreads.frame()).segment;
+        segment.beginLockWait();
+        try {
+            lock.lockInterruptibly();
+        } finally {
+            segment.endWait();
         }
     }
 

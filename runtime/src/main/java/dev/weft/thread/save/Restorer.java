@@ -197,17 +197,23 @@ public final class Restorer {
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         boolean differs = changes.diff.differing(undone) != 0;
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident))) && app.hasCaches(body)) {
-            giveUp(resident, saver);
+            giveUp(resident, saver, "and its transient fields start again");
             return true;
         }
         Replaced replaced = app.restore(body, state, ~undone);
         try (var _ = local.loop.lock()) {
-            failAll(
-                    saver,
-                    resident.frames.all().stream()
-                            .filter(frame -> mayHold(frame, replaced)
-                                    || (differs && frame.segment != saver && frame.isStrandedByUndoing()))
-                            .toList());
+            List<Frame> users = resident.frames.all().stream()
+                    .filter(frame -> frame.segment != saver
+                            && (mayHold(frame, replaced) || (differs && frame.isStrandedByUndoing())))
+                    .toList();
+            failAll(saver, users);
+            // A private lock that has been replaced is free, whoever had it.
+            resident.addHoldersOfOldLocks(
+                    users.stream().map(frame -> frame.segment).toList());
+            if (resident.isPinnedBeside(
+                    saver, replaced.movable() || replaced.unmarked() ? Frame.ALL_FIELDS : replaced.fields())) {
+                giveUp(resident, saver, "with a private lock that a thread held between its calls");
+            }
             // The monitor's waiters have seen nothing of the hold, but may have seen anything else.
             if (differs && (!holdGoes || !losers.isEmpty())) {
                 notifier.signal(resident, true);
@@ -291,12 +297,12 @@ public final class Restorer {
     }
 
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
-    private void giveUp(ResidentObject resident, ThreadSegment saver) {
+    private void giveUp(ResidentObject resident, ThreadSegment saver, String detail) {
         try (var _ = local.loop.lock()) {
             resident.discard();
             for (ThreadSegment occupant : resident.occupants()) {
                 if (occupant != saver) {
-                    occupant.kill("writes to " + resident.ref + " were undone, and its transient fields start again");
+                    occupant.kill("writes to " + resident.ref + " were undone, " + detail);
                 }
             }
         }

@@ -8,6 +8,7 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,16 @@ class ResizeTest {
                             .awaitSuccess())
                     .contains("the deadline has passed");
             squatter.awaitLine("ThreadFailedError");
+            Command.weft("drain", "node-2", "--dir", cluster.dir(), "--cancel").awaitSuccess();
+            cluster.awaitBalance(3);
+
+            // history/04: a holder that cannot be stopped keeps its lock past the deadline.
+            Command stuck = cluster.run(StuckHolder.class, "node-2");
+            stuck.awaitLine("inside");
+            Command.weft("drain", "node-2", "--dir", cluster.dir(), "--deadline", 1)
+                    .awaitSuccess();
+            stuck.send("drained");
+            assertThat(stuck.awaitSuccess()).contains("rival waits: true");
         }
     }
 
@@ -97,6 +108,27 @@ class ResizeTest {
                 chosen.add(1);
             });
             System.out.println("count " + waiter.join());
+        }
+    }
+
+    /** Holds a monitor on the given node, in library code, and tries for it once a line has come in. */
+    static class StuckHolder {
+        private static final Semaphore LIBRARY = new Semaphore(0);
+
+        public static void main(String[] args) throws Exception {
+            Box chosen = boxOn(args[0]);
+            Weft.start(() -> chosen.locked(() -> {
+                LIBRARY.acquireUninterruptibly();
+                return 0;
+            }));
+            while (!chosen.call(() -> LIBRARY.hasQueuedThreads())) {
+                Thread.sleep(10);
+            }
+            System.out.println("inside");
+            IO.readln();
+            LogicalThread<Long> rival = Weft.start(chosen::count);
+            Thread.sleep(2_000);
+            System.out.println("rival waits: " + rival.isAlive());
         }
     }
 }

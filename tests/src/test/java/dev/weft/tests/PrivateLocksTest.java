@@ -1,0 +1,247 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Private locks through undoings, deletes and interrupts. A refused release is what undoes here. */
+@OnCluster(nodes = 1)
+class PrivateLocksTest {
+    private static final Semaphore LIBRARY = new Semaphore(0);
+
+    @Shared
+    @SuppressWarnings({"LockNotBeforeTry", "UnusedVariable"})
+    static class Table implements IntSupplier {
+        private final Map<String, ReentrantLock> locks = new HashMap<>(Map.of("dock", new ReentrantLock()));
+        private final Map<String, Object> monitors = new HashMap<>(Map.of("dock", new Object()));
+        private final ReentrantLock fair = new ReentrantLock(true);
+        private final Condition never = fair.newCondition();
+        private final List<String> order = new ArrayList<>();
+        private @Nullable Object unsavable;
+
+        static Table fresh() {
+            return Weft.get(Table.class, UUID.randomUUID().toString());
+        }
+
+        private ReentrantLock dock() {
+            return Objects.requireNonNull(locks.get("dock"));
+        }
+
+        boolean tryLock() {
+            return dock().tryLock();
+        }
+
+        boolean print(boolean underMonitor, boolean slow) {
+            if (underMonitor) {
+                synchronized (Objects.requireNonNull(monitors.get("dock"))) {
+                    return useLibrary(slow);
+                }
+            }
+            ReentrantLock lock = dock();
+            lock.lock();
+            try {
+                return useLibrary(slow);
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        synchronized void spoil() {
+            locks.put("other", new ReentrantLock());
+            monitors.put("other", new Object());
+            unsavable = Thread.currentThread();
+        }
+
+        boolean isInLibrary() {
+            return LIBRARY.hasQueuedThreads();
+        }
+
+        void leaveLibrary() {
+            LIBRARY.release();
+        }
+
+        void hold() {
+            fair.lock();
+        }
+
+        void letGo() {
+            fair.unlock();
+        }
+
+        boolean pass(String name) {
+            fair.lock();
+            try {
+                order.add(name);
+                return Thread.interrupted();
+            } finally {
+                fair.unlock();
+            }
+        }
+
+        void awaitForEver() {
+            fair.lock();
+            try {
+                order.add("waiter");
+                while (true) {
+                    never.awaitUninterruptibly();
+                }
+            } finally {
+                fair.unlock();
+            }
+        }
+
+        List<String> order() {
+            fair.lock();
+            try {
+                return List.copyOf(order);
+            } finally {
+                fair.unlock();
+            }
+        }
+
+        @Override
+        public int getAsInt() {
+            return fair.getQueueLength();
+        }
+    }
+
+    private static boolean useLibrary(boolean slow) {
+        if (slow) {
+            LIBRARY.acquireUninterruptibly();
+        }
+        return true;
+    }
+
+    private static LogicalThread<Boolean> holdBetweenCalls(Table table) throws InterruptedException {
+        CountDownLatch holding = new CountDownLatch(1);
+        LogicalThread<Boolean> holder = Weft.start(() -> {
+            boolean locked = table.tryLock();
+            holding.countDown();
+            Thread.sleep(EVENTUALLY);
+            return locked;
+        });
+        holding.await();
+        return holder;
+    }
+
+    /** threads/03 */
+    @Test
+    void anUndoingThatReplacesALockFailsTheThreadThatHoldsItBetweenCalls() throws Exception {
+        Table table = Table.fresh();
+        LogicalThread<Boolean> holder = holdBetweenCalls(table);
+        assertThatThrownBy(table::spoil).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> holder.join(FAILURE_LIMIT)).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(retrying(() -> table.print(false, false))).isTrue();
+    }
+
+    /** threads/03 */
+    @Test
+    void anObjectIsNotDeletedUnderTheHolderOfAPrivateLock() throws Exception {
+        Table table = Table.fresh();
+        LogicalThread<Boolean> holder = holdBetweenCalls(table);
+        assertThatThrownBy(() -> Weft.delete(Table.class, Weft.keyOf(table))).isInstanceOf(RefusedError.class);
+        assertThat(table.tryLock()).isFalse();
+        holder.interrupt();
+    }
+
+    /** leads/14 */
+    @Test
+    void theCopyOfALockIsNotGivenOutWhileItsFailedHolderIsInALibrary() throws Exception {
+        for (boolean underMonitor : new boolean[] {false, true}) {
+            Table table = Table.fresh();
+            LogicalThread<Boolean> holder = Weft.start(() -> table.print(underMonitor, true));
+            while (!table.isInLibrary()) {
+                Thread.sleep(10);
+            }
+            assertThatThrownBy(table::spoil).isInstanceOf(RefusedError.class);
+            LogicalThread<Boolean> rival = Weft.start(() -> table.print(underMonitor, false));
+            Thread.sleep(1_000);
+            boolean waited = rival.isAlive();
+            table.leaveLibrary();
+            assertThat(waited).as("the rival waited").isTrue();
+            assertThat(rival.join(EVENTUALLY)).isTrue();
+            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        }
+    }
+
+    /** threads/12 */
+    @Test
+    void anInterruptedThreadKeepsItsPlaceInAFairLocksQueue() throws Exception {
+        Table table = Table.fresh();
+        table.hold();
+        LogicalThread<Boolean> first = Weft.start(() -> table.pass("first"));
+        while (table.getAsInt() < 1) {
+            Thread.sleep(10);
+        }
+        LogicalThread<Boolean> second = Weft.start(() -> table.pass("second"));
+        while (table.getAsInt() < 2) {
+            Thread.sleep(10);
+        }
+        first.interrupt();
+        Thread.sleep(100); // it would have lost its place by now
+        table.letGo();
+        assertThat(List.of(first.join(), second.join())).as("interrupted").containsExactly(true, false);
+        assertThat(table.order()).containsExactly("first", "second");
+    }
+
+    @Test
+    @KnownBug("uninterruptible-waiter")
+    void anUninterruptibleWaiterDoesNotKeepADeadHoldersObjectOutOfService() throws Exception {
+        Table table = Table.fresh();
+        Weft.start(() -> {
+            table.awaitForEver();
+            return 0;
+        });
+        while (table.order().isEmpty()) {
+            Thread.sleep(10);
+        }
+        Weft.start(() -> {
+                    table.hold();
+                    return 0;
+                })
+                .join();
+        Thread.sleep(1_000);
+        assertThat(Weft.start(table::order).join(FAILURE_LIMIT)).containsExactly("waiter");
+    }
+
+    @Test
+    @KnownBug("interface-proxy")
+    void lockingAnInterfaceProxyLocksItsObjectOrIsRefused() {
+        Table table = Table.fresh();
+        Object proxy = Proxy.newProxyInstance(
+                Table.class.getClassLoader(),
+                new Class<?>[] {IntSupplier.class},
+                (_, method, arguments) -> method.invoke(table, arguments));
+        try {
+            synchronized (proxy) {
+                assertThat(Thread.holdsLock(table)).isTrue();
+            }
+        } catch (RefusedError refused) {
+            assertThat(refused).hasMessageContaining("proxy");
+        }
+    }
+}

@@ -44,9 +44,11 @@ public final class ShardWriter {
         var _ = local.shards().write(shard, ref, history.encode());
     }
 
-    /** As {@link #write}, with a patch to the stored value. */
-    public long patch(int shard, Ref ref, byte[] patch) {
-        onVersions.accept(shard);
+    /** As {@link #write}, with a patch that turns the stored value into that history's. */
+    public long patch(int shard, Ref ref, byte[] patch, History result) {
+        if (result.hasVersions()) {
+            onVersions.accept(shard);
+        }
         exports.beforeWrite(shard, ref);
         long stamp = local.shards().patch(shard, ref, patch);
         causality.wrote(shard, ref, stamp);

@@ -319,8 +319,8 @@ public final class Saves {
             resident.frames.countSave();
             if (resident.isBorrowed()) {
                 loans.write(resident);
-            } else if (patch != null) {
-                causality.saw(resident, writer.patch(resident.shard, resident.ref, patch));
+            } else if (history != null && patch != null) {
+                causality.saw(resident, writer.patch(resident.shard, resident.ref, patch, history));
             } else {
                 causality.saw(
                         resident, writer.write(resident.shard, resident.ref, history == null ? null : encode(history)));

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.backup.Age;
 import dev.weft.backup.BackupFile;
 import dev.weft.local.Signals;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +71,16 @@ class RestoreTest {
             weft("restore", small, again).awaitSuccess();
             assertAbove(numbers, again);
         }
+    }
+
+    /** A backup of 0.2.0 does not say when it was taken, so its allowance grows as slowly as an old one's. */
+    @Test
+    @KnownBug("recheck/12")
+    void twoRestoresOfAnOldBackupAMinuteApartGiveOtherTokens() {
+        Age backup = new Age(70, 3);
+        Instant first = Instant.parse("2027-02-01T00:01:00Z");
+        assertThat(backup.grownTo(first.plusSeconds(60)).term())
+                .isGreaterThan(backup.grownTo(first).term());
     }
 
     /** Writes a backup that also has that many boxes like the first. */

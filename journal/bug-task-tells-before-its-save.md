@@ -19,6 +19,9 @@ its hold, so it is still stopped by an undoing; one that would tell of a write t
 A task's store into a volatile field or a concurrent part of the state is saved by the next call that reads the object. Saving at each such
 store would cost a save for each step of a counter.
 
+The seeded test caught the first version saving too much: a part's synchronized methods, the views of a read-write lock and field
+updaters were taken for signals, though they lead only into the state.
+
 Letting tasks belong to no hold would have deleted 700 lines, but would keep the writes of every executor that a failed holder had waited for.
 
 **Left.** A holder that passes its task's latch or result on before the release (`signal-passed-on`). A task that takes from a queue made

@@ -355,6 +355,15 @@ class DeadHoldersTest {
             return calls;
         }
 
+        void borrowOneAndStay(Box through, Box arrived) throws Exception {
+            permits.acquire();
+            through.call(() -> arrived.awaitCount(arrived.add(1) + 1));
+        }
+
+        synchronized void giveBackAsHolder() {
+            permits.release();
+        }
+
         List<Integer> free() {
             return List.of(permits.availablePermits(), SIGNAL.availablePermits());
         }
@@ -381,5 +390,20 @@ class DeadHoldersTest {
         for (int i = 0; i < 10; i++, Thread.sleep(100)) {
             assertThat(retrying(pool::free)).containsExactly(2, 0);
         }
+    }
+
+    @Test
+    @KnownBug("threads/01")
+    void aPermitThatAnotherThreadHasReleasedUnderTheMonitorIsNotGivenBackAgain() throws Exception {
+        Box arrived = Box.fresh();
+        Pool pool = Weft.get(Pool.class, UUID.randomUUID().toString());
+        Weft.start(() -> {
+            pool.borrowOneAndStay(arrived, arrived);
+            return true;
+        });
+        arrived.awaitCount(1);
+        pool.giveBackAsHolder();
+        Faults.kill(pool.node());
+        assertThat(retrying(pool::free).getFirst()).isEqualTo(2);
     }
 }

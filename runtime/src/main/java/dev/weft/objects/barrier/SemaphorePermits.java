@@ -35,8 +35,17 @@ public final class SemaphorePermits {
 
     public static void releasing(Semaphore semaphore, int count) {
         if (count > 0 && CurrentThreads.maybe() != null) {
-            BorrowedPermits.release(semaphore, CurrentThreads.frame(), count);
+            Frame frame = CurrentThreads.frame();
+            BorrowedPermits.release(
+                    semaphore, frame, count, borrower -> frame == null || mayRepay(frame, (Frame) borrower));
         }
+    }
+
+    /** A hold may be undone, so its release ends no loan that would outlast that. */
+    private static boolean mayRepay(Frame releaser, Frame borrower) {
+        return !releaser.isInHold()
+                || borrower.segment == releaser.segment
+                || (borrower.resident == releaser.resident && borrower.isInHold());
     }
 
     /**

@@ -2,11 +2,13 @@ package dev.weft.values.jdk;
 
 import dev.weft.values.reflect.FieldSlot;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How many of each semaphore's permits running calls have borrowed. They are saved as free. */
@@ -46,15 +48,15 @@ public final class BorrowedPermits {
         });
     }
 
-    /** Permits have no owner. Those that the releaser has not borrowed itself, it gives back for others. */
-    public static void release(Semaphore semaphore, @Nullable Object releaser, int count) {
+    /** Permits have no owner. Those that the releaser has not borrowed itself, it gives back for those others that pass the test. */
+    public static void release(Semaphore semaphore, @Nullable Object releaser, int count, Predicate<Object> others) {
         if (LOANS.isEmpty()) {
             return;
         }
         LOANS.computeIfPresent(SYNC.require(semaphore), (_, loans) -> {
             int left = count - (releaser == null ? 0 : loans.end(releaser, count));
-            while (left > 0 && loans.total.get() > 0) {
-                left -= loans.end(loans.counts.firstEntry().getKey(), left);
+            for (Object borrower : left == 0 ? List.of() : List.copyOf(loans.counts.keySet())) {
+                left -= left > 0 && others.test(borrower) ? loans.end(borrower, left) : 0;
             }
             return loans.total.get() == 0 ? null : loans;
         });

@@ -12,4 +12,7 @@ Find `stress/08`. A model's test found it.
 
 The first version of the test passed nothing to refuse: a small shard is sent from the tail, record by record.
 
+A second test found that a node whose states took 73% of its heap refused its own copies after a restart (`recheck/11`). The limits are at least what it held at its start;
+`DisksTest.aNodeMayHoldWhatItHeldAtItsStart` shows it.
+
 **Cost.** Such a node tries again every 30 s, and throws away what it has got if it still does not fit.

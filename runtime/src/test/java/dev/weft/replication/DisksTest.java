@@ -198,6 +198,19 @@ class DisksTest {
                 .isFalse();
     }
 
+    /** Shows recheck/11. */
+    @Test
+    void aNodeMayHoldWhatItHeldAtItsStart() {
+        start(1, 1, 1);
+        FakeNode node = cluster.primary(0);
+        Ledger ledger = cluster.ledgers.getFirst();
+        node.run(() -> ledger.write(node, Ref.of("T", "first"), new byte[1 << 20]));
+        node.store.limitMemory(0, 0);
+        assertThat(node.store.hasMemoryToSpare()).isTrue();
+        node.run(() -> ledger.write(node, Ref.of("T", "second"), new byte[1 << 20]));
+        assertThat(node.store.hasMemoryToSpare()).isFalse();
+    }
+
     /** Shows stress/08. */
     @Test
     void nodesWithoutRoomForAThirdCopyGoOnWithTwoAndSaySo() {

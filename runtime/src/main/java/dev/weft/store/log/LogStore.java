@@ -205,10 +205,15 @@ public final class LogStore implements Store, Closeable {
         return damage;
     }
 
-    /** Says how much its values may take before it has none {@linkplain #hasMemoryToSpare to spare}. */
+    /**
+     * Says how much its values may take before it has none {@linkplain #hasMemoryToSpare to spare}. What they take now
+     * is known to fit, and a node that has restarted must be able to take that much back.
+     */
     public void limitMemory(long offHeapBytes, long heapBytes) {
-        offHeapLimit = offHeapBytes;
-        heapLimit = heapBytes;
+        long offHeap = contents.pages.bytesInUse();
+        long heap = contents.bytes() - offHeap;
+        offHeapLimit = Math.max(offHeapBytes, offHeap + offHeap / 64);
+        heapLimit = Math.max(heapBytes, heap + heap / 64);
     }
 
     @Override

@@ -21,7 +21,7 @@ final, the containers that a collector's supplier gives, inherited methods, latc
 is a cache only if it finds the field null.
 
 **Left.** A change that the barrier cannot see is still lost if a stranger or a task makes it (`unseen-change-from-outside`), or if the
-holder changes the same field during that very call and then fails. Bytes cannot say whose a change is; taking it for the call's would
+holder changes the same field during that very call and then fails. A stranger's reflective store into a final field is such a change. Bytes cannot say whose a change is; taking it for the call's would
 make every reader save a busy holder's work.
 
 **Test.** `UnseenChangesTest`: 12 ways, beside a holder that has done nothing to the field, read it or changed it; in a task; by a stranger; undone.

@@ -357,6 +357,30 @@ class UnseenChangesTest {
                 .isInstanceOf(RefusedError.class);
     }
 
+    @Shared
+    static class Lender {
+        private final List<Limits> limits = new ArrayList<>(List.of(new Limits(8)));
+
+        void lend() {
+            LENT.put(Weft.keyOf(this), limits.getFirst());
+        }
+    }
+
+    /** An object with only final fields has no claim. */
+    @Test
+    @KnownBug("unseen-change-from-outside")
+    void aStrangerMayNotSetAFinalFieldByReflection() {
+        String key = tag;
+        Weft.get(Lender.class, key).lend();
+        assertThatThrownBy(() -> Weft.get(Box.class, key).call(() -> {
+                    Field pallets = Limits.class.getDeclaredField("pallets");
+                    pallets.setAccessible(true);
+                    pallets.setInt(LENT.get(key), 11);
+                    return null;
+                }))
+                .isInstanceOf(RefusedError.class);
+    }
+
     @Test
     void aHoldersOwnIsUndone() throws Exception {
         for (Way way : Way.values()) {

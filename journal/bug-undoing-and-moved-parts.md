@@ -24,3 +24,6 @@ Refilling every saved object in place was dropped, since one that has left the s
 
 **Cost.** An undoing writes each object of a changed field once more, at most 16 times the state in all. A call without the monitor compares more fields
 beside a holder that has waited. Neither was timed.
+
+**A wrong test, twice.** The test of 07 passed without the fix at first, since the idle object left the heap and was loaded. It passed again with a transient field to keep it
+there, probably since that exposes the object and the barrier then marks the right field. It has a thread queue for the monitor, as the find does.

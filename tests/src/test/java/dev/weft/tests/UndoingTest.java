@@ -259,10 +259,6 @@ class UndoingTest {
         private final Deque<Job> pending = new ArrayDeque<>();
         private final List<Job> active = new ArrayList<>();
         private int free = 10;
-
-        /** It keeps the object in the heap. */
-        final transient Object guard = new Object();
-
         private boolean open;
 
         synchronized int load(int pallets, Box gate) {
@@ -326,8 +322,10 @@ class UndoingTest {
         scene.doom(() -> yard.load(4, scene.gate));
         until(yard::assign);
         yard.open();
+        scene.awaitDoomed();
+        LogicalThread<String> next = Weft.start(yard::show); // it queues, and so keeps the object in the heap
         scene.fail();
-        assertThat(retrying(yard::show)).isEqualTo("10 free, 0 loaded");
+        assertThat(outcome(next)).isEqualTo("10 free, 0 loaded");
     }
 
     record Ticket(String truck) {}

@@ -63,6 +63,9 @@ final class Planner {
             call.add(Kind.WRITE, gate);
         }
         call.add(Kind.TAKE, gate).nanos = timeline.chance(0.2) ? 700 * Timeline.MILLI : 0;
+        if (timeline.chance(0.4)) {
+            chain(call, SHIPMENTS, 1); // so that its release may follow a record that is then lost
+        }
         if (timeline.chance(0.3)) {
             call.add(Kind.COMPUTE, -1).nanos = timeline.between(0, 500 * Timeline.MILLI);
         }

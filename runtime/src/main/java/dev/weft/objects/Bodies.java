@@ -140,6 +140,11 @@ final class Bodies implements Application {
                 result = contexts == null
                         ? operation.run(frame, arguments)
                         : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+            } catch (Throwable thrown) {
+                if (!frame.isDead()) {
+                    refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
+                }
+                throw thrown;
             } finally {
                 space.threads.telling(true);
             }

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.save.Saves;
@@ -8,6 +9,8 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentObject.Making;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.Arrays;
+import java.util.ConcurrentModificationException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -80,11 +83,26 @@ public final class BodyMaker {
         }
     }
 
+    /** A call from outside is about to run. Returns the state of a body that is being constructed, if it can be saved. */
+    byte @Nullable [] entering(Frame call) {
+        if (call.resident.maker() == null || call.resident.making() != Making.CONSTRUCTING) {
+            return null;
+        }
+        try {
+            return app.save(call.body());
+        } catch (RefusedError | ConcurrentModificationException _) {
+            return null; // the call then counts as a change if it reaches any part
+        }
+    }
+
     /**
      * A call from outside is about to return. If it has come into a body that is not yet saved like any other, its changes
-     * must not depend on how the making ends: its caller will build on them.
+     * must not depend on how the making ends: its caller will build on them. A save makes the object exist as it stands,
+     * so a call that has only read makes none.
+     *
+     * @param unfinished what {@link #entering} gave
      */
-    void returning(Frame call) {
+    void returning(Frame call, byte @Nullable [] unfinished) {
         ResidentObject resident = call.resident;
         ThreadSegment segment = call.segment;
         if (resident.maker() == null || call.touched() == 0 || TaskGroup.helpsToMake(resident)) {
@@ -101,7 +119,7 @@ public final class BodyMaker {
                 }
             }
         }
-        if (savesNow) {
+        if (savesNow && (call.written != 0 || unfinished == null || !Arrays.equals(unfinished, entering(call)))) {
             saves.saveMade(segment, resident);
         }
     }

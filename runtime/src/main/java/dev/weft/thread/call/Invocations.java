@@ -65,8 +65,9 @@ public final class Invocations {
                 Meters.entered(frame);
                 byte[] reply;
                 try {
+                    byte[] unfinished = bodies.entering(frame);
                     reply = app.invoke(frame, request);
-                    bodies.returning(frame);
+                    bodies.returning(frame, unfinished);
                 } finally {
                     frames.end(frame);
                 }

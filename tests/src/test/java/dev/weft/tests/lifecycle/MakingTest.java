@@ -383,6 +383,81 @@ class MakingTest {
     }
 
     @Shared
+    static class Trailer {
+        final List<String> loads = new ArrayList<>(List.of("rope"));
+        final String plate;
+
+        Trailer() throws Exception {
+            Trailer self = this;
+            Box.fresh().call(Weft.keyOf(this).equals("read") ? self::weigh : self::stow);
+            if (gate(this).add(1) == 1) {
+                Thread.sleep(Long.MAX_VALUE);
+            }
+            plate = Weft.keyOf(this);
+        }
+
+        synchronized int weigh() {
+            return loads.stream().mapToInt(String::length).sum();
+        }
+
+        synchronized boolean stow() {
+            return loads.add("tarp");
+        }
+
+        String plate() {
+            return plate;
+        }
+    }
+
+    static void useTrailers() {
+        Weft.start(Weft.get(Trailer.class, "written")::plate);
+        Weft.get(Trailer.class, "read").plate();
+    }
+
+    /** recheck/22 */
+    @Test
+    void aCallbackThatOnlyReadsLeavesNoHalfConstructedObject() throws Exception {
+        Trailer read = Weft.get(Trailer.class, "read");
+        Trailer written = Weft.get(Trailer.class, "written");
+        Faults.spawn("trailers-user", MakingTest.class, "useTrailers");
+        gate(read).awaitCount(1);
+        gate(written).awaitCount(1);
+        Faults.killClient("trailers-user");
+        assertThat(retrying(read::plate)).isEqualTo("read");
+        int weight = retrying(written::weigh);
+        assertThat(weight).isEqualTo(8);
+        assertThat(gate(written).count()).as("runs of its constructor").isOne();
+    }
+
+    @Shared
+    static class Voucher {
+        int value;
+
+        synchronized void set(int given) {
+            value = given;
+        }
+
+        synchronized void redeemBadly() {
+            Weft.delete(Voucher.class, Weft.keyOf(this));
+            value = 7;
+            throw new IllegalStateException("redeemed");
+        }
+
+        synchronized int value() {
+            return value;
+        }
+    }
+
+    /** recheck/23 */
+    @Test
+    void aChangeAfterItsOwnDeleteIsRefusedAlsoIfTheMethodThrows() {
+        Voucher voucher = Weft.get(Voucher.class, "thrown");
+        voucher.set(5);
+        assertThatThrownBy(voucher::redeemBadly).isInstanceOf(RefusedError.class);
+        assertThat(voucher.value()).isEqualTo(5);
+    }
+
+    @Shared
     static class Ticket {
         Ticket() throws InterruptedException {
             if (gate(this).add(1) == 1) {

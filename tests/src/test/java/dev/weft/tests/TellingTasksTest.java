@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -25,6 +26,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,7 @@ class TellingTasksTest {
         static final StampedLock STAMPED = new StampedLock();
         static final CountDownLatch LATCH = new CountDownLatch(Integer.MAX_VALUE);
         static final Map<String, Object> ALL = new ConcurrentHashMap<>();
+        static final BlockingQueue<String> OUTBOX = new LinkedBlockingQueue<>();
         static volatile int done;
         volatile long count;
     }
@@ -492,5 +495,67 @@ class TellingTasksTest {
             server.getOutputStream().write(new byte[] {1, 1});
             return ((Thread) Local.ALL.get(key + " reader")).join(EVENTUALLY);
         }
+    }
+
+    enum Detour {
+        STARTED_THREAD,
+        SECOND_TASK,
+        INTERRUPT,
+        STATIC_METHOD,
+        DELETE
+    }
+
+    @Shared
+    static class Depot {
+        private int booked;
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        synchronized void book(Detour detour, Notes notes, LogicalThread<?> sleeper) throws Exception {
+            POOL.submit(() -> {
+                        booked++;
+                        switch (detour) {
+                            case STARTED_THREAD ->
+                                Weft.start(() -> {
+                                            notes.addLocked();
+                                            return null;
+                                        })
+                                        .join();
+                            case SECOND_TASK ->
+                                POOL.submit(() -> Local.OUT.println("booked")).get();
+                            case INTERRUPT -> sleeper.interrupt();
+                            case STATIC_METHOD -> Collections.addAll(Local.OUTBOX, "booked");
+                            case DELETE -> Weft.delete(Notes.class, Weft.keyOf(notes));
+                        }
+                        return null;
+                    })
+                    .get();
+            spoiler = new ThreadLocal<>();
+        }
+
+        synchronized int booked() {
+            return booked;
+        }
+    }
+
+    @Test
+    @KnownBug("recheck/24")
+    void aWriteStaysIfItsTaskTellsByADetour() {
+        LogicalThread<?> sleeper = Weft.start(() -> {
+            Thread.sleep(15_000);
+            return null;
+        });
+        List<Detour> undone = new ArrayList<>();
+        for (Detour detour : Detour.values()) {
+            Depot depot = Weft.get(Depot.class, tag + detour);
+            Notes notes = Weft.get(Notes.class, tag + detour);
+            notes.addLocked();
+            assertThatThrownBy(() -> depot.book(detour, notes, sleeper)).hasMessageContaining("Depot.spoiler");
+            if (depot.booked() == 0) {
+                undone.add(detour);
+            }
+        }
+        assertThat(undone).as("told of, and then undone").isEmpty();
     }
 }

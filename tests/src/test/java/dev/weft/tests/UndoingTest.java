@@ -13,14 +13,17 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -515,5 +518,92 @@ class UndoingTest {
         backups.forEach(Faults::resume);
         booker.join();
         assertThat(List.of(early, home.call(() -> Log.LINES.toString()))).containsExactly("[]", "[booked 1]");
+    }
+
+    @Shared
+    static class Rates {
+        private final Map<String, Integer> rates = new HashMap<>(Map.of("north", 1, "south", 2));
+        private boolean approved;
+        private boolean waiting;
+
+        synchronized String raiseSouth() throws InterruptedException {
+            for (var rate : rates.entrySet()) {
+                if (rate.getKey().equals("south")) {
+                    waiting = true;
+                    while (!approved) {
+                        wait();
+                    }
+                    rate.setValue(99);
+                    break;
+                }
+            }
+            return "raised";
+        }
+
+        synchronized void reprice(Box gate) {
+            rates.put("north", 5);
+            stayIn(gate);
+        }
+
+        synchronized boolean isWaiting() {
+            return waiting;
+        }
+
+        synchronized void approve() {
+            approved = true;
+            notifyAll();
+        }
+
+        synchronized String south() {
+            return String.valueOf(rates.get("south"));
+        }
+    }
+
+    @Test
+    @KnownBug("recheck/21")
+    void aWaiterKeepsItsMapEntryOrFails() throws Exception {
+        Scene scene = new Scene();
+        Rates rates = scene.get(Rates.class);
+        LogicalThread<String> waiter = Weft.start(rates::raiseSouth);
+        until(rates::isWaiting);
+        scene.doom(() -> rates.reprice(scene.gate));
+        scene.fail();
+        rates.approve();
+        assertThat(outcome(waiter) + " " + rates.south()).isIn("raised 99", "failed 2");
+    }
+
+    @Shared
+    static class Depot {
+        private final Queue<String> trucks = new ConcurrentLinkedQueue<>(List.of("a", "b", "c", "d"));
+
+        String bill(Box billing) throws InterruptedException {
+            String billed = "";
+            for (String truck : trucks) {
+                billed += truck;
+                if (billed.length() == 2) {
+                    billing.add(1);
+                    billing.awaitCount(2);
+                }
+            }
+            return billed;
+        }
+
+        synchronized Object addInVain() {
+            trucks.add("x");
+            return new ThreadLocal<>();
+        }
+    }
+
+    @Test
+    @KnownBug("recheck/21")
+    void aLoopOverAConcurrentQueueSeesEachElementOnceOrFails() throws Exception {
+        String tag = "{" + UUID.randomUUID() + "}";
+        Depot depot = Weft.get(Depot.class, tag);
+        Box billing = Weft.get(Box.class, tag);
+        LogicalThread<String> biller = Weft.start(() -> depot.bill(billing));
+        billing.awaitCount(1);
+        assertThatThrownBy(depot::addInVain).isInstanceOf(RefusedError.class);
+        billing.add(1);
+        assertThat(outcome(biller)).isIn("abcd", "failed");
     }
 }

@@ -15,15 +15,24 @@ public final class FieldMarks {
         PLAIN.glanced = -1;
         PLAIN.read = -1;
         PLAIN.hasRead = true;
+        PLAIN.hasReadAField = true;
         PLAIN.keepsPart = true;
     }
 
     private FieldMarks() {}
 
-    /** The frame has read these fields, or with no mask has only met its object. */
-    public static void looked(Frame frame, long mask) {
+    /** A method begins to run in the frame. */
+    static void met(Frame frame) {
         if (!frame.hasRead) {
             frame.hasRead = true;
+        }
+    }
+
+    /** The frame has read a field that can change. The mask is 0 in code that takes a monitor. */
+    public static void looked(Frame frame, long mask) {
+        met(frame);
+        if (!frame.hasReadAField) {
+            frame.hasReadAField = true;
         }
         if ((frame.read & mask) != mask) {
             frame.read |= mask;

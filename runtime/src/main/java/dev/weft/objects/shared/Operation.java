@@ -99,7 +99,7 @@ public final class Operation {
     public @Nullable Object run(Frame frame, @Nullable Object[] arguments) throws Throwable {
         MethodHandle target = handle;
         if (target != null && isMethod()) {
-            FieldMarks.looked(frame, 0);
+            FieldMarks.met(frame);
         } else {
             target = prepare(frame, arguments);
         }
@@ -118,7 +118,11 @@ public final class Operation {
             frame.assigning(mask, arguments[0]);
         }
         frame.written |= mask;
-        FieldMarks.looked(frame, looksAt);
+        if (isMethod()) {
+            FieldMarks.met(frame);
+        } else {
+            FieldMarks.looked(frame, looksAt);
+        }
         frame.reach(reaches);
         return target;
     }

@@ -223,7 +223,7 @@ public final class Restorer {
     }
 
     private static boolean mayHold(Frame frame, Replaced replaced) {
-        return replaced.unmarked()
+        return (replaced.unmarked() && frame.hasUsedState())
                 || (replaced.movable() && frame.mayHoldMovedPart())
                 || ((frame.touched() | frame.glanced) & replaced.fields()) != 0;
     }

@@ -95,6 +95,9 @@ public final class Frame {
      */
     public boolean hasRead;
 
+    /** It has ever read such a field. */
+    public boolean hasReadAField;
+
     /** Its code may hold a part that it only looks at, and look again with no further mark. */
     public boolean keepsPart;
 
@@ -466,6 +469,11 @@ public final class Frame {
      */
     public boolean mayHoldMovedPart() {
         return savesBefore != resident.frames.saves && (reached | aliased | glanced) != 0;
+    }
+
+    /** Whether a local variable may hold anything of the state. */
+    public boolean hasUsedState() {
+        return hasReadAField || keepsPart || (touched() | aliased | glanced | read) != 0;
     }
 
     /** Its code is about to take a private lock, and will read under that what it may wait for. */

@@ -87,7 +87,7 @@ final class FieldRestorer {
                     movable |= then != fixed;
                     unmarked |= !searchedAll && !codecs.isMutable(then);
                 }
-                replaced |= unpaired(versions.getLast()).stream().anyMatch(codecs::isMutable) ? field.bit : 0;
+                replaced |= losesAPart(versions.getFirst(), versions.getLast()) ? field.bit : 0;
             }
         }
         return new Replaced(replaced, movable, unmarked);
@@ -145,6 +145,13 @@ final class FieldRestorer {
     private boolean countsByIdentity(Object value) {
         TypeCodec of = codecs.of(value.getClass());
         return !of.is(TypeCodec.RESOLVES) && (codecs.isMutable(value) || !of.isJdkObject());
+    }
+
+    /** Whether a mutable object leaves the field, be it dropped or put back in another. */
+    private boolean losesAPart(EncodedValue then, EncodedValue now) {
+        Set<Object> saves = Collections.newSetFromMap(new IdentityHashMap<>());
+        saves.addAll(then.objects());
+        return now.objects().stream().anyMatch(part -> codecs.isMutable(part) && !saves.contains(partners.get(part)));
     }
 
     private List<Object> unpaired(EncodedValue value) {

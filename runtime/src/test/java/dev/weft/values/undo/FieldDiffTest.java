@@ -73,6 +73,24 @@ class FieldDiffTest {
         assertThat(second.weight).isEqualTo(9);
     }
 
+    static final class Twins {
+        Crate left = new Crate();
+        Crate right = new Crate();
+    }
+
+    /** A call that has read one field would otherwise go on to write to what is then the other's. */
+    @Test
+    void anObjectThatGoesBackToAnotherFieldIsReported() {
+        Twins twins = new Twins();
+        twins.right.weight = 1;
+        byte[] state = codec.save(twins);
+        Crate left = twins.left;
+        twins.left = twins.right;
+        twins.right = left;
+        assertThat(codec.restore(twins, state, 0).fields()).isEqualTo(codecs.bits(Twins.class, "left", "right"));
+        assertThat(twins.left).isSameAs(left);
+    }
+
     @Test
     void aValueThatCouldNotBeSavedIsUndone() {
         yard.anything = Thread.currentThread();

@@ -18,6 +18,7 @@ import dev.weft.wire.Out;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 
@@ -30,6 +31,9 @@ public final class Codecs implements Values.References {
     public final FlatCodec flat;
 
     private final Map<Ref, Depot> depots = new HashMap<>();
+
+    /** Null unless the test has asked for tables. */
+    private Map<byte[], ObjectTable> tables;
 
     @Shared
     static final class Depot {
@@ -135,11 +139,20 @@ public final class Codecs implements Values.References {
     }
 
     @Override
-    public void putTable(Object body, byte[] state, ObjectTable table) {}
+    public void putTable(Object body, byte[] state, ObjectTable table) {
+        if (tables != null) {
+            tables.put(state, table);
+        }
+    }
+
+    /** From now on the codec knows which live objects it has saved, as on a node. */
+    public void keepTables() {
+        tables = new IdentityHashMap<>();
+    }
 
     @Override
     public ObjectTable maybeTable(Object body, byte[] state) {
-        return null;
+        return tables == null ? null : tables.get(state);
     }
 
     public long bits(Class<?> type, String... fields) {

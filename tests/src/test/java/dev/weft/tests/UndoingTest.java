@@ -200,6 +200,37 @@ class UndoingTest {
     }
 
     @Shared
+    static class Dock extends Spoilable {
+        static final class Bay {
+            transient int used;
+        }
+
+        /** It keeps the object in the heap. */
+        private final transient Object guard = new Object();
+
+        private final List<Bay> free = new ArrayList<>(List.of(new Bay()));
+
+        @Override
+        void work() {
+            free.removeFirst().used = 7;
+        }
+
+        @Override
+        String look() {
+            return "used " + free.getFirst().used;
+        }
+    }
+
+    /** recheck/25 */
+    @Test
+    void aRemovedPartComesBackWithoutTheHoldsTransientValues() {
+        Dock dock = new Scene().get(Dock.class);
+        assertThat(dock.show()).isEqualTo("used 0");
+        assertThatThrownBy(dock::workInVain).isInstanceOf(RefusedError.class);
+        assertThat(dock.show()).isEqualTo("used 0");
+    }
+
+    @Shared
     static class Tariff extends Spoilable {
         static final class Lane {
             transient Integer price;

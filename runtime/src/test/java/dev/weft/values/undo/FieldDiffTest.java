@@ -81,6 +81,7 @@ class FieldDiffTest {
     /** A call that has read one field would otherwise go on to write to what is then the other's. */
     @Test
     void anObjectThatGoesBackToAnotherFieldIsReported() {
+        codecs.keepTables();
         Twins twins = new Twins();
         twins.right.weight = 1;
         byte[] state = codec.save(twins);

@@ -33,7 +33,7 @@ public final class Codecs implements Values.References {
     private final Map<Ref, Depot> depots = new HashMap<>();
 
     /** Null unless the test has asked for tables. */
-    private Map<byte[], ObjectTable> tables;
+    private IdentityHashMap<byte[], ObjectTable> tables;
 
     @Shared
     static final class Depot {

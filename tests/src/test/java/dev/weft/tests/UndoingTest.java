@@ -202,22 +202,30 @@ class UndoingTest {
     @Shared
     static class Dock extends Spoilable {
         static final class Bay {
+            final String name;
             transient int used;
+
+            Bay(String name) {
+                this.name = name;
+            }
         }
 
-        /** It keeps the object in the heap. */
-        private final transient Object guard = new Object();
+        private final List<Bay> free = new ArrayList<>(List.of(new Bay("a")));
+        private Object note;
 
-        private final List<Bay> free = new ArrayList<>(List.of(new Bay()));
+        synchronized void workHeld() {
+            work();
+        }
 
         @Override
         void work() {
             free.removeFirst().used = 7;
+            note = new Thread();
         }
 
         @Override
         String look() {
-            return "used " + free.getFirst().used;
+            return free.getFirst().name + " " + free.getFirst().used + " " + note;
         }
     }
 
@@ -225,9 +233,9 @@ class UndoingTest {
     @Test
     void aRemovedPartComesBackWithoutTheHoldsTransientValues() {
         Dock dock = new Scene().get(Dock.class);
-        assertThat(dock.show()).isEqualTo("used 0");
-        assertThatThrownBy(dock::workInVain).isInstanceOf(RefusedError.class);
-        assertThat(dock.show()).isEqualTo("used 0");
+        assertThat(dock.show()).isEqualTo("a 0 null");
+        assertThatThrownBy(dock::workHeld).isInstanceOf(RefusedError.class);
+        assertThat(dock.show()).isEqualTo("a 0 null");
     }
 
     @Shared

@@ -196,11 +196,12 @@ public final class Restorer {
         }
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         boolean differs = changes.diff.differing(undone) != 0;
+        Replaced replaced = app.restore(body, state, ~undone);
+        // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident))) && app.hasCaches(body)) {
             giveUp(resident, saver, "and its transient fields start again");
             return true;
         }
-        Replaced replaced = app.restore(body, state, ~undone);
         try (var _ = local.loop.lock()) {
             List<Frame> users = resident.frames.all().stream()
                     .filter(frame -> frame.segment != saver

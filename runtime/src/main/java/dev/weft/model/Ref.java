@@ -82,8 +82,12 @@ public final class Ref implements Writable {
     public int shard(int shards) {
         int open = Bytes.indexOf(bytes, '{', 0);
         int close = open < 0 ? -1 : Bytes.indexOf(bytes, '}', open);
-        long placed = close > open + 1 ? hash(bytes, open + 1, close) : hash;
-        return (int) Math.unsignedMultiplyHigh(placed, shards);
+        return shard(close > open + 1 ? hash(bytes, open + 1, close) : hash, shards);
+    }
+
+    /** The shard of a tag, or of a ref that has none, from its hash. */
+    public static int shard(long hash, int shards) {
+        return (int) Math.unsignedMultiplyHigh(hash, shards);
     }
 
     /** The hash of a ref whose bytes are the given range. */

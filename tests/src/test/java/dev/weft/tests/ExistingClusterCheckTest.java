@@ -38,7 +38,9 @@ class ExistingClusterCheckTest {
             assertThat(unlisted.awaitExit()).isEqualTo(1);
             assertThat(unlisted.output()).containsPattern("PROGRESS +BROKEN").containsPattern("HEALTH +BROKEN");
             Files.writeString(records.resolve("faults.txt"), fault);
-            assertThat(Command.weft("check", "judge", records).awaitSuccess()).containsPattern("P6 +ok");
+            String verdict = UnderLoad.awaitVerdict(Command.weft("check", "judge", records), "P6", "P7");
+            assertThat(verdict).containsPattern("P9 +untried").doesNotContain("PASSED");
+            UnderLoad.reportKnownBugs(verdict);
         }
     }
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class RootFaultsUnderLoadTest {
     @Test
     void fullAndOneWayPartitions() throws InterruptedException {
-        UnderLoad.survives("isolate,one-way", 8, "--root");
+        UnderLoad.survives("isolate,one-way", 8, "--root", "P6", "P7");
     }
 
     @Test
@@ -31,7 +31,7 @@ class RootFaultsUnderLoadTest {
 
     @Test
     void powerCutsThatDropUnsyncedData() throws InterruptedException {
-        UnderLoad.survives("power-cut,machine", 8, "--root");
+        UnderLoad.survives("power-cut,machine", 8, "--root", "P6", "P7", "P9");
     }
 
     @Test

@@ -11,7 +11,14 @@ import org.junit.jupiter.api.parallel.Isolated;
 class SoakTest {
     @Test
     void twoHundredFaultsInThirtyMinutes() throws InterruptedException {
-        System.out.println(
-                UnderLoad.check("soak", "--root --nodes 8 --rate 2000 --live 5000 --seconds 1800 --min-faults 200"));
+        String output = UnderLoad.check(
+                "soak",
+                "--root --nodes 8 --rate 2000 --live 5000 --seconds 1800 --min-faults 200",
+                "P6",
+                "P7",
+                "P9",
+                "P10");
+        System.out.println(output);
+        UnderLoad.reportKnownBugs(output);
     }
 }

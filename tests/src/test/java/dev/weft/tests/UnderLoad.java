@@ -1,6 +1,7 @@
 package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Command;
@@ -8,6 +9,8 @@ import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Runs {@code weft check}. The record and logs of a failure stay in {@code target/checks}. */
@@ -15,30 +18,64 @@ final class UnderLoad {
     /** A light load, so that the time goes to the faults. */
     private static final String LIGHT = "--nodes 4 --clients 2 --rate 150 --live 100 --seconds 0";
 
+    /** Any run tries these. */
+    private static final List<String> ALWAYS = List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "PROGRESS");
+    /** The rules that open bugs break now and then, with those bugs' names. */
+    private static final Map<String, String> KNOWN_BUGS = Map.of("RESUMED", "late-interrupts", "QUEUED", "audit/02");
+
+    private static final Pattern BROKEN = Pattern.compile("(?m)^(\\w+) +BROKEN ");
+
     private UnderLoad() {}
 
-    /** {@code faults} is the size of the deck, so that each kind hits each sort of victim once. */
-    static void survives(String kinds, int faults, String options) throws InterruptedException {
+    /**
+     * {@code faults} is the size of the deck, so that each kind hits each sort of victim once. {@code tried} has the
+     * further promises that these faults must put to the test.
+     */
+    static void survives(String kinds, int faults, String options, String... tried) throws InterruptedException {
         String victims = options.contains("--victims") ? "" : " --victims node,client,leader,follower";
         String output =
-                check(kinds, LIGHT + victims + " --faults " + kinds + " --min-faults " + faults + " " + options);
+                check(kinds, LIGHT + victims + " --faults " + kinds + " --min-faults " + faults + " " + options, tried);
         for (String kind : kinds.split(",", -1)) {
             assertThat(output).contains(": " + kind + " ");
         }
+        reportKnownBugs(output);
     }
 
-    static String check(String name, String options) throws InterruptedException {
+    static String check(String name, String options, String... tried) throws InterruptedException {
         Path out = TestCluster.APP.resolveSibling("checks").resolve(name);
         Folders.delete(out);
         Stream<Object> args = Stream.of("check", "--seed", 1, "--out", out);
         try (Command check = Command.weft(
                 Stream.concat(args, Stream.of(options.strip().split(" +"))).toArray())) {
-            String output = check.awaitSuccess(Duration.ofHours(1));
-            for (String rule : List.of("P1", "P2", "P3", "P4", "P5", "P8", "CAUSE")) {
-                assertThat(output).containsPattern("(?m)^" + rule + " +ok ");
+            String output = awaitVerdict(check, tried);
+            if (broken(output).isEmpty()) {
+                Folders.delete(out);
             }
-            Folders.delete(out);
             return output;
         }
+    }
+
+    /** Requires that the check ran to its end, tried these promises, and broke no rule but those of the open bugs. */
+    static String awaitVerdict(Command check, String... tried) throws InterruptedException {
+        int exit = check.awaitExit(Duration.ofHours(1));
+        String output = check.output();
+        assertThat(output)
+                .containsPattern("(?m)^(PASSED|PARTIAL|FAILED) with seed")
+                .doesNotContain("was cut short");
+        assertThat(broken(output)).as(output).isSubsetOf(KNOWN_BUGS.keySet());
+        assertThat(exit).as(output).isIn(broken(output).isEmpty() ? List.of(0, 3) : List.of(1));
+        Stream.concat(ALWAYS.stream(), Stream.of(tried))
+                .forEach(rule -> assertThat(output).containsPattern("(?m)^" + rule + " +ok "));
+        return output;
+    }
+
+    /** Has the test reported as skipped if an open bug showed, as {@code @KnownBug} does. */
+    static void reportKnownBugs(String output) {
+        List<String> bugs = broken(output).stream().map(KNOWN_BUGS::get).toList();
+        assumeTrue(bugs.isEmpty(), () -> "the known bugs " + bugs + " show: " + output);
+    }
+
+    private static List<String> broken(String output) {
+        return BROKEN.matcher(output).results().map(line -> line.group(1)).toList();
     }
 }

@@ -40,7 +40,9 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "check",
         description = "Runs a workload under faults, and judges what the clients saw against each promise.",
-        footer = "Exits with 0 if nothing was violated, and otherwise with 1, keeping the record and the logs.",
+        footer =
+                "Exits with 0 if every promise was tried and held, and with 3 if some were not tried. After a violation it"
+                        + " exits with 1, and keeps the record and the logs.",
         showDefaultValues = true,
         sortOptions = false,
         subcommands = {JudgeCommand.class, CheckCommand.App.class, CheckCommand.Show.class})
@@ -157,15 +159,13 @@ public final class CheckCommand implements Callable<Integer> {
         Verdict verdict = Judge.judge(folder, clockError);
         System.out.println(verdict);
         trouble.ifPresent(why -> System.out.println("The check was cut short: " + why));
-        if (verdict.broken().isEmpty() && trouble.isEmpty()) {
-            if (out == null) {
-                Folders.delete(folder);
-            }
-            System.out.println("PASSED with seed " + seed);
-            return 0;
+        Result result = trouble.isPresent() ? Result.FAILED : Result.of(verdict);
+        if (result != Result.FAILED && out == null) {
+            Folders.delete(folder);
         }
-        System.out.println("FAILED with seed " + seed + "; the record, faults and logs are in " + folder);
-        return 1;
+        System.out.println(result.describe(verdict, seed)
+                + (result == Result.FAILED ? "; the record, faults and logs are in " + folder : ""));
+        return result.exitCode;
     }
 
     private void validate() {

@@ -53,8 +53,9 @@ final class JudgeCommand implements Callable<Integer> {
             }
             Verdict verdict = Judge.judge(folder, Duration.ofMillis(clockErrorMillis));
             System.out.println(verdict);
-            System.out.println((verdict.broken().isEmpty() ? "PASSED" : "FAILED") + " with seed " + seed);
-            return verdict.broken().isEmpty() ? 0 : 1;
+            Result result = Result.of(verdict);
+            System.out.println(result.describe(verdict, seed));
+            return result.exitCode;
         } catch (IOException e) {
             throw new UserError("cannot judge " + folder + ": " + e.getMessage(), e);
         }

@@ -121,13 +121,17 @@ final class Scorer {
 
     /** The head of a thread that failed may have been out of reach, and then no time is promised. */
     private void scoreCancel(Flight flight, long nanos) {
-        if (flight.failed() || !step.covers(flight.idealEndNanos)) {
+        if (flight.failed()) {
             return;
         }
-        result.cancels.add(nanos);
+        if (step.covers(flight.idealEndNanos)) {
+            result.cancels.add(nanos);
+        }
         if (nanos > CANCEL_LIMIT_NANOS) {
             result.violations.add(
-                    Violations.Kind.LATE_INTERRUPT,
+                    flight.idealEndNanos < step.fromNanos()
+                            ? Violations.Kind.LATE_INTERRUPT_IN_WARM_UP
+                            : Violations.Kind.LATE_INTERRUPT,
                     "an interrupt took " + nanos / 1_000_000 + " ms: " + describe(flight));
         }
     }
@@ -136,10 +140,10 @@ final class Scorer {
         tally.addPossible(flight.trip);
         result.failed++;
         OptionalLong fault = step.latestFault(flight.endNanos);
-        if (fault.isEmpty()) {
+        if (fault.isEmpty() || flight.startNanos > fault.getAsLong() + Step.EXCUSE_NANOS) {
             result.violations.add(
                     Violations.Kind.FAILURE_WITHOUT_FAULT,
-                    "a plan failed, though no fault was injected: " + flight.thrown);
+                    "a plan failed, though no fault came during it or in the 10 s before: " + flight.thrown);
             return;
         }
         long nanos = flight.endNanos - Math.max(fault.getAsLong(), flight.startNanos);

@@ -20,7 +20,8 @@ public final class Violations {
         NEVER_ENDED,
         FAILURE_WITHOUT_FAULT,
         LATE_FAILURE,
-        LATE_INTERRUPT
+        LATE_INTERRUPT,
+        LATE_INTERRUPT_IN_WARM_UP
     }
 
     private final Map<Kind, Long> kinds = new TreeMap<>();

@@ -98,6 +98,24 @@ class ScorerTest {
     }
 
     @Test
+    void aSlowCancelInTheWarmUpIsAViolationButNotPartOfTheFigures() {
+        Flight slow = flight(Flight.Fate.CANCEL, -1_000, -700, new InterruptedException());
+        scorer.ended(slow);
+        scorer.interruptReturned(slow.trip.id(), 250 * MS);
+        assertThat(result.violations.byKind()).isEqualTo("late_interrupt_in_warm_up=1");
+        assertThat(result.cancels.count()).isZero();
+    }
+
+    @Test
+    void aFaultDoesNotExcuseAPlanThatBeganLongAfterIt() {
+        Scorer later = new Scorer(new Step(1, at(0), at(60_000), new long[] {System.nanoTime() - 10_001 * MS}), tally);
+        Flight failed = flight(Flight.Fate.NONE, 0, 0, new ThreadFailedError("no reason"));
+        failed.endNanos = failed.startNanos + MS;
+        later.ended(failed);
+        assertThat(later.result().violations.byKind()).isEqualTo("failure_without_fault=1");
+    }
+
+    @Test
     void latencyRunsFromWhenAPlanWasDueAndIsExcusedForTenSecondsAfterAFault() {
         scorer.ended(answered(-500, 100));
         scorer.ended(answered(19_990, 29_000));

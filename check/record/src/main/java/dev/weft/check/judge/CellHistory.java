@@ -67,7 +67,10 @@ final class CellHistory {
                 complete = false;
             } else {
                 digest = Ids.digest(digest, write);
-                verdict.tested(acknowledged.get(version) ? Rule.P5 : Rule.TOLD);
+                verdict.tested(Rule.TOLD);
+                if (acknowledged.get(version)) {
+                    verdict.tested(Rule.P5);
+                }
                 if (!survivors.add(write)) {
                     verdict.violated(Rule.P5, () -> "write " + Ids.show(write) + " took effect twice in cell " + cell);
                 }

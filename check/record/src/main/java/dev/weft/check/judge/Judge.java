@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +17,7 @@ import java.util.stream.Collectors;
 /** Judges the record files and fault lists under a folder. */
 public final class Judge {
     private static final long BYTES_PER_SLICE = 256 << 20;
-    /** In a short fault: once for it, and once for another that overlaps it. More means the cluster does not settle. */
+    /** In each 10 s of a fault: once for it, and once for another that overlaps it. More means the cluster does not settle. */
     private static final int MAX_EVICTIONS_PER_FAULT = 2;
 
     private final Verdict verdict = new Verdict();
@@ -39,19 +38,20 @@ public final class Judge {
 
     private Verdict judge(long clockError) throws IOException {
         Set<String> clients = new HashSet<>();
-        List<Event.Evicted> evictions = new ArrayList<>();
+        Watched watched = new Watched();
         long bytes = 0;
         for (Path file : files) {
             bytes += Files.size(file);
             RecordFile.read(file, event -> {
                 switch (event) {
                     case Event.Opened(String process) -> clients.add(process);
-                    case Event.Evicted eviction -> evictions.add(eviction);
+                    case Event.OfCluster seen -> watched.add(seen);
                     default -> {}
                 }
             });
         }
-        Timeline timeline = new Timeline(faults, clients, clockError);
+        Timeline timeline = new Timeline(faults, clients, watched, clockError);
+        List<Event.Evicted> evictions = watched.evictions();
         judgeOperations(timeline);
         new DataRules(files, timeline, verdict).judge((int) (bytes / BYTES_PER_SLICE) + 1);
         for (Event.Evicted eviction : evictions) {
@@ -65,7 +65,7 @@ public final class Judge {
             long most = mostEvictionsOfOneNode(evictions, fault);
             verdict.check(
                     Rule.HEALTH,
-                    most <= MAX_EVICTIONS_PER_FAULT || fault.end() - fault.start() > Timeline.RECOVERY,
+                    most <= MAX_EVICTIONS_PER_FAULT * (1 + (fault.end() - fault.start()) / Timeline.RECOVERY),
                     () -> "a node was evicted " + most + " times during " + fault.toLine());
             switch (fault.effect()) {
                 case POWERED_OFF -> verdict.tested(Rule.P9);

@@ -42,7 +42,7 @@ final class LockRules {
                     // A node that is itself frozen or evicted cannot be stopped from outside.
                     verdict.check(
                             Rule.P7,
-                            timeline.hit(List.of(node), at, at),
+                            timeline.outOfReach(node, at),
                             () -> "at " + at / 1_000 + " a lock's earlier holder was still running on " + node);
                 default -> {}
             }

@@ -49,7 +49,7 @@ record Operation(String client, Event.Began began, List<Event.OfOperation> event
                 case Event.OfOperation part ->
                     Objects.requireNonNull(open.get(part.op())).events.add(part);
                 case Event.Closed _ -> open.values().forEach(op -> unfinished.add(op.began));
-                case Event.Evicted _ -> {}
+                case Event.OfCluster _ -> {}
             }
         });
         return unfinished;

@@ -5,6 +5,7 @@ import dev.weft.check.record.Fault;
 import dev.weft.check.record.Ids;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The rules that can be judged on one operation at a time: re-entry, interrupts, failure errors, waits, progress. */
@@ -21,7 +22,7 @@ final class ThreadRules {
     }
 
     void judge(Operation op) {
-        boolean excused = op.failed() && timeline.troubled(op.client(), op.from(), op.to());
+        boolean excused = op.failed() && timeline.touched(op, op.from(), op.to());
         verdict.check(
                 Rule.PROGRESS,
                 op.ended().outcome() == Event.Outcome.RETURNED || excused,
@@ -34,14 +35,14 @@ final class ThreadRules {
                 case Event.Notified notified -> notified(op, notified);
                 case Event.WokeSpuriously _ ->
                     verdict.check(
-                            Rule.P8,
-                            timeline.troubled(op.client(), op.from(), op.to()),
-                            () -> "a spurious wake-up in " + op);
+                            Rule.P8, timeline.touched(op, op.from(), op.to()), () -> "a spurious wake-up in " + op);
                 default -> {}
             }
         }
         if (op.began().kind() == Event.Kind.PROBE) {
             probed(op);
+        } else if (excused) {
+            failed(op);
         }
     }
 
@@ -60,19 +61,16 @@ final class ThreadRules {
 
     private void reentered(Operation op, Event.Reentered reentry) {
         verdict.check(Rule.P2, reentry.sawOwnWrite(), () -> "the callback missed its own write in " + op);
-        if (reentry.took() > 0 && !timeline.troubled(op.client(), op.from(), op.to())) {
+        if (reentry.took() > 0 && !timeline.touched(op, op.from(), op.to())) {
             verdict.checkTime(Rule.P2, reentry.took(), FAILURE_LIMIT, () -> "the callback blocked in " + op);
         }
     }
 
     private void interrupted(Operation op, Event.Interrupted sent) {
         long took = sent.returnedAt() - awakeSince(sent.sender(), sent.sentAt(), sent.returnedAt());
-        if (took > FAILURE_LIMIT) {
-            verdict.violated(Rule.P4, () -> "the interrupter hung for " + took / 1_000 + " ms in " + op);
-        }
-        if (op.failed()) {
-            // Once raised, a thread goes on for a while and may meet another fault, so only the interrupter is timed.
-            verdict.checkTime(Rule.P4, Math.clamp(took, 0, FAILURE_LIMIT), FAILURE_LIMIT, op::toString);
+        // Once raised, a thread goes on for a while and may meet another fault, so only the interrupter is timed.
+        if (op.failed() || took > FAILURE_LIMIT) {
+            verdict.checkTime(Rule.P4, took, FAILURE_LIMIT, () -> "the interrupter hung in " + op);
         }
         op.find(Event.Raised.class).ifPresent(raised -> raised(op, sent, raised));
     }
@@ -83,22 +81,52 @@ final class ThreadRules {
                 Rule.P3,
                 raised.count() <= (sent.repeat() ? 2 : 1),
                 () -> "raised " + raised.count() + " times in " + op);
-        // Until the head has arrived, nobody outside knows which node it is on, so any fault may excuse a delay.
-        boolean arrived = raised.arrivedAt() + timeline.clockError() < sent.sentAt();
-        boolean reachable = arrived
-                ? !timeline.hit(List.of(sent.sender(), raised.head()), sent.sentAt(), raised.raisedAt())
-                : !timeline.troubled(op.client(), op.from(), raised.raisedAt());
-        // A status that was set on the way is timed by the call's return, but Thread.interrupt does not wait for it.
-        boolean onTheWay = raised.raisedAt() == raised.arrivedAt();
-        if (raised.count() > 0 && !sent.repeat() && reachable && !(onTheWay && sent.way() == Event.Way.THREAD)) {
-            long raisedAt = onTheWay ? Math.min(raised.raisedAt(), sent.returnedAt()) : raised.raisedAt();
-            verdict.checkTime(
-                    Rule.P3,
-                    raisedAt - sent.sentAt(),
-                    INTERRUPT_LIMIT + timeline.clockError(),
-                    () -> "by %s from %s at %d to a head on %s in %s"
-                            .formatted(sent.way(), sent.sender(), sent.sentAt() / 1_000, raised.head(), op));
+        if (raised.count() > 0 && !sent.repeat()) {
+            timedBy(op, sent, raised).ifPresent(rule -> time(rule, op, sent, raised));
         }
+    }
+
+    /** The rule that times an interrupt, unless its head may have been out of reach. */
+    private Optional<Rule> timedBy(Operation op, Event.Interrupted sent, Event.Raised raised) {
+        List<String> ends = List.of(sent.sender(), raised.head());
+        if (raised.arrivedAt() + timeline.clockError() < sent.sentAt()) {
+            return timeline.injected(ends, sent.sentAt(), raised.raisedAt())
+                    ? Optional.empty()
+                    : Optional.of(timeline.recovering(ends, sent.sentAt(), raised.raisedAt()) ? Rule.RESUMED : Rule.P3);
+        }
+        // Until the head has arrived, nobody outside knows which of its nodes it is on.
+        return timeline.touched(op, op.from(), raised.raisedAt())
+                ? Optional.empty()
+                : Optional.of(timeline.recovering(op.client(), op.from(), raised.raisedAt()) ? Rule.RESUMED : Rule.P3);
+    }
+
+    private void time(Rule rule, Operation op, Event.Interrupted sent, Event.Raised raised) {
+        // A status that was set on the way is timed by the call's return.
+        boolean onTheWay = raised.raisedAt() == raised.arrivedAt();
+        long raisedAt = onTheWay ? Math.min(raised.raisedAt(), sent.returnedAt()) : raised.raisedAt();
+        verdict.checkTime(
+                rule,
+                raisedAt - sent.sentAt(),
+                INTERRUPT_LIMIT + timeline.clockError(),
+                () -> "by %s from %s at %d to a head on %s in %s"
+                        .formatted(sent.way(), sent.sender(), sent.sentAt() / 1_000, raised.head(), op));
+    }
+
+    /** Nobody outside knows which of the faults that touched a thread has failed it, so the last one counts. */
+    private void failed(Operation op) {
+        long calledAt = op.find(Event.Notified.class).map(Event.Notified::from).orElse(op.from());
+        long since = timeline.touching(op, op.from(), op.to())
+                // A bad link or disk can cost a node its lease at any time.
+                .mapToLong(fault -> fault.effect() == Fault.Effect.DISTURBED ? fault.end() : fault.start())
+                .reduce(calledAt, Math::max);
+        verdict.checkTime(
+                op.began().kind() == Event.Kind.CANCEL
+                                || op.find(Event.Parked.class).isPresent()
+                        ? Rule.P6
+                        : Rule.QUEUED,
+                op.to() - awakeSince(op.client(), since, op.to()),
+                FAILURE_LIMIT + timeline.clockError(),
+                op::toString);
     }
 
     private void probed(Operation op) {
@@ -123,8 +151,7 @@ final class ThreadRules {
                         op.to() - awakeSince(op.client(), fault.start(), op.to()),
                         FAILURE_LIMIT + timeline.clockError(),
                         () -> op + ", on " + parked.nodes() + ", after " + fault.toLine()));
-        // Two nodes may hold two copies of a shard, which then stops, with all threads in it.
-        if (op.failed() && op.to() <= waitedUntil && timeline.nodesHit(op.to(), op.to()) <= 1) {
+        if (op.failed() && op.to() <= waitedUntil && !timeline.wideFault(op.to(), op.to())) {
             verdict.check(
                     Rule.PROGRESS,
                     timeline.hit(route, parked.at(), op.to()),
@@ -141,7 +168,7 @@ final class ThreadRules {
         if (notified.at() == 0) {
             return;
         }
-        if (timeline.troubled(op.client(), notified.from(), op.to())) {
+        if (timeline.touched(op, notified.from(), op.to())) {
             verdict.tested(Rule.P8);
         } else {
             verdict.checkTime(Rule.P8, op.to() - notified.from(), FAILURE_LIMIT, op::toString);

@@ -1,5 +1,6 @@
 package dev.weft.check.judge;
 
+import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
 import java.util.Collection;
 import java.util.List;
@@ -7,22 +8,61 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Which faults were at work when. A fault counts from its start until {@link #RECOVERY} after its end. Faults of
- * single controllers and harmless ones excuse nothing, and a client's excuse only that client's threads.
+ * Which faults were at work when, and which threads they can have touched. A fault counts from its start until 5 s after
+ * its end, and on until the cluster is ready, but for at most {@link #RECOVERY}. Faults of single controllers and harmless
+ * ones touch nobody, and a client's touch only that client's threads.
  */
 final class Timeline {
     static final long RECOVERY = 10_000_000;
+    /** Three looks at the cluster's status. */
+    private static final long JUST_BEFORE = 750_000;
 
-    private final List<Fault> faults;
+    private final List<Span> spans;
     private final Set<String> clients;
+    private final Watched watched;
     private final long clockError;
 
-    Timeline(List<Fault> faults, Set<String> clients, long clockError) {
-        this.faults = faults.stream()
+    /** From {@code wideFrom} on, two copies of a shard may be out, which then stops with all threads in it. */
+    private record Span(Fault fault, long over, List<String> nodes, long wideFrom) {}
+
+    Timeline(List<Fault> faults, Set<String> clients, Watched watched, long clockError) {
+        this.clients = clients;
+        this.watched = watched;
+        this.clockError = clockError;
+        List<Fault> harmful = faults.stream()
                 .filter(fault -> fault.effect() != Fault.Effect.HARMLESS)
                 .toList();
-        this.clients = clients;
-        this.clockError = clockError;
+        spans = harmful.stream()
+                .map(fault -> new Span(fault, over(fault), nodesOf(fault).toList(), wideFrom(fault, harmful)))
+                .toList();
+    }
+
+    private long over(Fault fault) {
+        return Math.min(watched.readyFrom(fault.end() + ThreadRules.FAILURE_LIMIT), fault.end() + RECOVERY);
+    }
+
+    private Stream<String> nodesOf(Fault fault) {
+        return fault.targets().stream().filter(name -> !clients.contains(name) && !name.startsWith("controller"));
+    }
+
+    private long wideFrom(Fault fault, List<Fault> all) {
+        return all.stream()
+                .filter(other -> runsInto(fault, other) || runsInto(other, fault))
+                .filter(other -> fault.hits(Fault.EVERYONE)
+                        || Stream.of(fault, other)
+                                        .flatMap(this::nodesOf)
+                                        .distinct()
+                                        .count()
+                                > 1)
+                .mapToLong(other -> Math.max(fault.start(), other.start()) - clockError)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Whether the later fault began before the cluster had recovered from the earlier. Each runs into itself. */
+    private boolean runsInto(Fault earlier, Fault later) {
+        return earlier.start() <= later.start()
+                && later.start() <= over(earlier)
+                && later.start() <= watched.readyFrom(Math.max(earlier.end(), later.start() - JUST_BEFORE));
     }
 
     /** How far two processes' clocks may differ. */
@@ -31,24 +71,64 @@ final class Timeline {
     }
 
     Stream<Fault> during(long from, long to) {
-        return faults.stream().filter(fault -> fault.start() - clockError <= to && from <= fault.end() + RECOVERY);
+        return spans(from, to).map(Span::fault);
+    }
+
+    private Stream<Span> spans(long from, long to) {
+        return near(from, to, RECOVERY).filter(span -> from <= span.over);
     }
 
     boolean hit(Collection<String> processes, long from, long to) {
         return during(from, to).anyMatch(fault -> processes.stream().anyMatch(fault::hits));
     }
 
-    /** Whether a fault could have delayed or failed a thread of this client, whatever its route. */
-    boolean troubled(String client, long from, long to) {
-        return hit(List.of(client), from, to) || nodesHit(from, to) > 0;
+    /** Whether a fault that may have stopped whole shards was at work. */
+    boolean wideFault(long from, long to) {
+        return spans(from, to).anyMatch(span -> span.wideFrom <= to && !span.nodes.isEmpty());
     }
 
-    long nodesHit(long from, long to) {
-        return during(from, to)
-                .flatMap(fault -> fault.targets().stream())
-                .filter(name -> !clients.contains(name) && !name.startsWith("controller"))
-                .distinct()
-                .count();
+    /** Whether a fault of one of these processes had not yet been taken away. */
+    boolean injected(Collection<String> processes, long from, long to) {
+        return near(from, to, clockError).anyMatch(span -> processes.stream().anyMatch(span.fault::hits));
+    }
+
+    /** Whether one of these processes had a fault at most {@link #RECOVERY} before. */
+    boolean recovering(Collection<String> processes, long from, long to) {
+        return near(from, to, RECOVERY).anyMatch(span -> processes.stream().anyMatch(span.fault::hits));
+    }
+
+    /** Whether this client or any node had a fault at most {@link #RECOVERY} before. */
+    boolean recovering(String client, long from, long to) {
+        return near(from, to, RECOVERY).anyMatch(span -> span.fault.hits(client) || !span.nodes.isEmpty());
+    }
+
+    private Stream<Span> near(long from, long to, long after) {
+        return spans.stream().filter(span -> span.fault.start() - clockError <= to && from <= span.fault.end() + after);
+    }
+
+    /** The faults that can have delayed or failed the operation's thread in this span. */
+    Stream<Fault> touching(Operation op, long from, long to) {
+        return spans(from, to).filter(span -> touches(span, op, to)).map(Span::fault);
+    }
+
+    boolean touched(Operation op, long from, long to) {
+        return touching(op, from, to).findAny().isPresent();
+    }
+
+    private boolean touches(Span span, Operation op, long to) {
+        return span.fault.hits(op.client())
+                || span.nodes.stream()
+                        .anyMatch(node -> span.wideFrom <= to
+                                || op.find(Event.Calls.class)
+                                        .map(calls -> watched.mayHaveRun(calls.objects(), node, op.from(), to))
+                                        .orElse(true));
+    }
+
+    /** Whether the node was frozen, cut off or evicted, so that nobody could stop its threads. */
+    boolean outOfReach(String node, long at) {
+        return during(at, at).anyMatch(fault -> fault.hits(node) && fault.effect() != Fault.Effect.DISTURBED)
+                || watched.evictions().stream()
+                        .anyMatch(eviction -> eviction.node().equals(node) && Math.abs(eviction.at() - at) < RECOVERY);
     }
 
     /** The time from which a process was running until {@code to}: a frozen caller cannot be told anything. */
@@ -61,7 +141,8 @@ final class Timeline {
 
     /** The promise that covers the loss of a write that was told of at this time: that of the next grave fault. */
     Rule coveringLossAfter(long toldAt) {
-        return faults.stream()
+        return spans.stream()
+                .map(Span::fault)
                 .filter(fault -> fault.end() >= toldAt && fault.effect().kills())
                 .findFirst()
                 .map(fault -> switch (fault.effect()) {

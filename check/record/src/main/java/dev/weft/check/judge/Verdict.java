@@ -35,6 +35,13 @@ public final class Verdict {
         return broken;
     }
 
+    /** The rules that the run never put to the test, but for the two that extend another. */
+    public Set<Rule> untried() {
+        Set<Rule> untried = EnumSet.complementOf(EnumSet.of(Rule.RESUMED, Rule.QUEUED));
+        untried.removeIf(rule -> tally(rule).cases + tally(rule).violations > 0);
+        return untried;
+    }
+
     public long cases(Rule rule) {
         return tally(rule).cases;
     }

@@ -12,6 +12,9 @@ public sealed interface Event {
         long op();
     }
 
+    /** Something that the cluster's status showed. */
+    sealed interface OfCluster extends Event {}
+
     enum Kind {
         /** A chain of calls through locked cells, perhaps with a callback. */
         PLAN,
@@ -50,6 +53,13 @@ public sealed interface Event {
     record Closed() implements Event {}
 
     record Began(long op, Kind kind, long at, String detail) implements OfOperation {}
+
+    /**
+     * All the objects that an operation may call, as {@link Ids#object} numbers them. A plan has none on record, since
+     * it inherits the unsaved releases of others, from any node. Nor has a guard, whose lock is never idle and so can
+     * stay on any earlier owner.
+     */
+    record Calls(long op, long[] objects) implements OfOperation {}
 
     record Ended(long op, long at, Outcome outcome, String error) implements OfOperation {}
 
@@ -100,5 +110,11 @@ public sealed interface Event {
     record Swept(long op, int cell, long version, long digest) implements OfOperation {}
 
     /** A node lost its membership. */
-    record Evicted(String node, long at, String reason) implements Event {}
+    record Evicted(String node, long at, String reason) implements OfCluster {}
+
+    /** The cluster was ready. */
+    record Ready(long at) implements OfCluster {}
+
+    /** The primary of each shard, or an empty name. */
+    record Owners(long at, List<String> nodes) implements OfCluster {}
 }

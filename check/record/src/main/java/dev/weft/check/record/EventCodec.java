@@ -27,7 +27,10 @@ final class EventCodec {
             Event.Raised.class,
             Event.Overlapped.class,
             Event.Swept.class,
-            Event.Evicted.class);
+            Event.Evicted.class,
+            Event.Ready.class,
+            Event.Owners.class,
+            Event.Calls.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()
@@ -94,8 +97,10 @@ final class EventCodec {
         StringBuilder line = new StringBuilder(event.getClass().getSimpleName());
         for (RecordComponent component : COMPONENTS.get(TYPES.indexOf(event.getClass()))) {
             Object value = valueOf(component, event);
-            if (value instanceof long[] ids) {
+            if (value instanceof long[] ids && event instanceof Event.Saw) {
                 value = Arrays.stream(ids).mapToObj(Ids::show).toList();
+            } else if (value instanceof long[] numbers) {
+                value = Arrays.toString(numbers);
             } else if (Set.of("op", "write", "holder").contains(component.getName())) {
                 value = Ids.show((Long) value);
             }

@@ -1,5 +1,7 @@
 package dev.weft.check.record;
 
+import dev.weft.model.Ref;
+
 /** Numbers for operations and their writes, unique across all the clients of a check, and never 0. */
 public final class Ids {
     public static final int MAX_CLIENT = (1 << 20) - 1;
@@ -16,6 +18,11 @@ public final class Ids {
 
     public static long write(long operation, int step) {
         return operation | step;
+    }
+
+    /** An object whose key has no tag. The number gives its shard. */
+    public static long object(Class<?> type, String key) {
+        return Ref.of(type.getName(), key).hash();
     }
 
     public static int client(long id) {

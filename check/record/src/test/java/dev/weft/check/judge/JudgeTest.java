@@ -112,10 +112,100 @@ class JudgeTest {
         assertBroken();
     }
 
-    @Test
-    void catchesALateReturnOfAnInterruptThatWasRaisedOnTheWay() throws IOException {
-        cancelInFlight(Way.HANDLE, 301, 900, 900);
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void catchesALateReturnOfAnInterruptThatWasRaisedOnTheWay(Way way) throws IOException {
+        cancelInFlight(way, 301, 900, 900);
         assertBroken(Rule.P3);
+    }
+
+    @Test
+    void catchesALateInterruptToAHeadThatHasJustThawed() throws IOException {
+        fault(0, 50, "paused node-1");
+        cancel(1, 201);
+        assertBroken(Rule.RESUMED);
+    }
+
+    @Test
+    void catchesAFailureWhoseObjectsNoFaultTouched() throws IOException {
+        fault(1_000, 2_000, "killed node-3");
+        failedOn("node-2", 900, 1_500);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void excusesAFailureOfAnObjectThatStayedBehindWhenItsShardMoved() throws IOException {
+        events.add(new Event.Owners(at(-20_000), List.of("node-3")));
+        fault(1_000, 2_000, "killed node-3");
+        failedOn("node-2", 900, 1_500);
+        assertBroken();
+    }
+
+    @Test
+    void excusesAnyFailureWhileTwoNodesAreDown() throws IOException {
+        fault(1_000, 2_000, "killed node-3");
+        fault(2_500, 3_000, "killed node-4");
+        failedOn("node-2", 900, 3_000);
+        assertBroken();
+    }
+
+    @Test
+    void doesNotExcuseAFailureThatCameBeforeTheSecondNodeWentDown() throws IOException {
+        fault(1_000, 2_000, "killed node-3");
+        fault(2_500, 3_000, "killed node-4");
+        failedOn("node-2", 900, 2_400);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void doesNotTakeTwoFaultsAsOneIfTheClusterWasReadyInBetween() throws IOException {
+        fault(1_000, 2_000, "killed node-3");
+        events.add(new Event.Ready(at(2_400)));
+        fault(2_500, 3_000, "killed node-4");
+        failedOn("node-2", 900, 3_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAFailureAfterTheClusterHasRecovered() throws IOException {
+        fault(1_000, 2_000, "killed node-2");
+        events.add(new Event.Ready(at(7_100)));
+        op(Kind.PLAN, 7_200, 7_300, Outcome.FAILED, _ -> List.of());
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesALateErrorOfAChain() throws IOException {
+        fault(1_000, 2_000, "killed node-2");
+        failedOn("node-2", 900, 6_001);
+        assertBroken(Rule.P6);
+    }
+
+    @Test
+    void catchesALateErrorOfAPlan() throws IOException {
+        fault(1_000, 9_000, "cut-off node-2");
+        op(Kind.PLAN, 1_200, 6_201, Outcome.FAILED, _ -> List.of());
+        assertBroken(Rule.QUEUED);
+    }
+
+    @Test
+    void catchesADeadHolderThatRunsOnANodeWhichOnlyLosesPackets() throws IOException {
+        fault(0, 1_000, "disturbed node-3");
+        op(Kind.GUARD, 0, 900, op -> List.of(new Event.Overlapped(op, "node-3", at(800))));
+        assertBroken(Rule.P7);
+    }
+
+    @Test
+    void catchesEvictionsOverAndOverInALongFault() throws IOException {
+        fault(0, 11_000, "disturbed node-1");
+        LongStream.range(1, 6).forEach(i -> events.add(new Event.Evicted("node-1", at(2_000 * i), "")));
+        assertBroken(Rule.HEALTH);
+    }
+
+    @Test
+    void namesThePromisesThatWentUntried() throws IOException {
+        fault(15, 30, "powered-off *");
+        assertThat(judge().untried()).contains(Rule.P3, Rule.P10).doesNotContain(Rule.P9);
     }
 
     @Test
@@ -330,6 +420,12 @@ class JudgeTest {
 
     private void fault(long from, long to, String what) {
         faults.add((EPOCH + from) + " " + (EPOCH + to) + " " + what);
+    }
+
+    /** A chain whose only object is on this node. */
+    private void failedOn(String node, long from, long to) {
+        events.add(new Event.Owners(at(0), List.of(node)));
+        op(Kind.CANCEL, from, to, Outcome.FAILED, op -> List.of(new Event.Calls(op, new long[] {7})));
     }
 
     private void cancel(int raises, long after) {

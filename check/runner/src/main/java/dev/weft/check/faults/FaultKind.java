@@ -1,6 +1,8 @@
 package dev.weft.check.faults;
 
+import dev.weft.check.record.Fault;
 import java.util.Locale;
+import java.util.Optional;
 
 /** The faults that {@code weft check} can inject. */
 public enum FaultKind {
@@ -81,6 +83,14 @@ public enum FaultKind {
 
     public boolean isUsual() {
         return this != LAG_THEN_OLD_DISK;
+    }
+
+    /** The effect by which it puts P9 or P10 to the test, if it does. */
+    Optional<Fault.Effect> graveEffect() {
+        if (this == MACHINE || this == POWER_CUT) {
+            return Optional.of(Fault.Effect.POWERED_OFF);
+        }
+        return scope == Scope.DISK_CONTENTS ? Optional.of(Fault.Effect.DISK_CHANGED) : Optional.empty();
     }
 
     boolean hitsSeveralNodes() {

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,6 +42,7 @@ public final class Nemesis {
     private final List<Card> deck = new ArrayList<>();
     private final ExecutorService threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    private final Set<Fault.Effect> effects = ConcurrentHashMap.newKeySet();
     private int injected;
 
     private record Card(FaultKind kind, Victim victim) {}
@@ -60,13 +62,13 @@ public final class Nemesis {
         }
     }
 
-    /** Goes on until the time is over, and at least that many faults have been injected. */
+    /** Goes on until the time is over, at least that many faults have been injected, and P9 and P10 have been tried if they can be. */
     public void run(Duration time, int leastFaults) throws InterruptedException, ExecutionException {
         long deadline = System.nanoTime() + time.toNanos();
         if (cards.isEmpty()) {
             Thread.sleep(time);
         }
-        while (!cards.isEmpty() && (System.nanoTime() < deadline || injected < leastFaults)) {
+        while (!cards.isEmpty() && (System.nanoTime() < deadline || injected < leastFaults || hasUntriedPromise())) {
             round();
             stage.cluster().awaitReady(RECOVERY_LIMIT);
             for (String process : stage.names()) {
@@ -76,6 +78,14 @@ public final class Nemesis {
             }
             Thread.sleep(random.nextInt(300, 1_500));
         }
+    }
+
+    private boolean hasUntriedPromise() {
+        return cards.stream()
+                .anyMatch(card -> card.kind
+                        .graveEffect()
+                        .filter(effect -> !effects.contains(effect))
+                        .isPresent());
     }
 
     private void round() throws InterruptedException, ExecutionException {
@@ -180,6 +190,7 @@ public final class Nemesis {
     }
 
     private synchronized void log(Fault fault) {
+        effects.add(fault.effect());
         try {
             Files.writeString(logFile, fault.toLine() + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         } catch (IOException e) {

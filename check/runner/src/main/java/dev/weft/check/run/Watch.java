@@ -23,7 +23,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Follows the cluster's status as an operator could: records the evictions of nodes, and knows who leads and who has which copies. */
+/** Follows the cluster's status as an operator could: records when it is ready, the shards' owners and evictions, and knows who leads. */
 public final class Watch implements AutoCloseable {
     private static final Duration GAP = Duration.ofMillis(250);
     private static final Duration LIMIT = Duration.ofSeconds(1);
@@ -72,8 +72,9 @@ public final class Watch implements AutoCloseable {
     private void follow() {
         while (!closed) {
             try {
-                note(admin.status(LIMIT));
-                shards = admin.view(LIMIT).shards();
+                long asked = clock.now();
+                note(admin.status(LIMIT), asked);
+                note(admin.view(LIMIT).shards());
             } catch (AdminException e) {
                 // No controller answers during some faults. Evictions are still listed when one does.
             }
@@ -81,7 +82,25 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private void note(ClusterStatus status) {
+    private void note(Layout layout) {
+        List<String> owners = owners(layout);
+        if (!owners.equals(owners(shards))) {
+            recorder.add(new Event.Owners(clock.now(), owners));
+        }
+        shards = layout;
+    }
+
+    private static List<String> owners(Layout layout) {
+        return IntStream.range(0, layout.count())
+                .map(shard -> layout.entry(shard).primary())
+                .mapToObj(id -> id == Node.NONE ? "" : layout.nodes().get(id).name())
+                .toList();
+    }
+
+    private void note(ClusterStatus status, long asked) {
+        if (status.ready()) {
+            recorder.add(new Event.Ready(asked));
+        }
         if (status.leader() >= 0) {
             leader = status.leader();
         }

@@ -145,6 +145,7 @@ final class Cancels {
         List<Relay> relays = new ArrayList<>(session.keys.someRelays(hops - 1, random));
         relays.add(last);
         List<Relay> sender = session.keys.someRelays(1, random);
+        session.calls(op, relays, way == Event.Way.ID ? sender.toArray() : new Object[0]);
         Callable<Report> chain = () -> {
             Report head = new Linger(posture, last).via(relays, List.of());
             return new Report(head.raises + furtherRaises(), head.head, head.arrived, head.raised);

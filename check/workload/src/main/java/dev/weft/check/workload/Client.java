@@ -64,7 +64,9 @@ public final class Client {
     private static void probe(Session session, RandomGenerator random) {
         String name = "probe-" + random.nextInt(PROBED_OBJECTS);
         long op = session.begin(Event.Kind.PROBE, name);
-        session.record(session.attempt(op, () -> session.keys.booth(name).probe(op)));
+        Booth booth = session.keys.booth(name);
+        session.calls(op, List.of(booth));
+        session.record(session.attempt(op, () -> booth.probe(op)));
     }
 
     /** Starts operations at random times, whether or not earlier ones have ended. */

@@ -43,6 +43,7 @@ final class Holds {
     private void hold() throws InterruptedException {
         Cell cell = session.keys.cell(number);
         List<Relay> relays = session.keys.someRelays(random.nextInt(1, 4), random);
+        session.calls(op, relays, cell);
         Cell.View view;
         heldAt = session.now();
         synchronized (cell) {

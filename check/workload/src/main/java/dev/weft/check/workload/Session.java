@@ -8,6 +8,7 @@ import dev.weft.check.record.Load;
 import dev.weft.check.record.Recorder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -70,6 +71,14 @@ final class Session implements AutoCloseable {
         long op = Ids.operation(load.client(), sequence.incrementAndGet());
         record(new Event.Began(op, kind, now(), detail));
         return op;
+    }
+
+    /** Names all the objects that an operation may call, so that only faults of their nodes excuse its failure. */
+    void calls(long op, List<?> objects, Object... more) {
+        long[] ids = Stream.concat(objects.stream(), Stream.of(more))
+                .mapToLong(object -> Ids.object(object.getClass(), Weft.keyOf(object)))
+                .toArray();
+        record(new Event.Calls(op, ids));
     }
 
     /** Runs the task and says how it ended. The caller records that, after the operation's other events. */

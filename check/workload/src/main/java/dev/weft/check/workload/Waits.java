@@ -48,8 +48,9 @@ final class Waits {
         Event.Ended end = session.attempt(op, () -> {
             List<Relay> relays = session.keys.someRelays(routes.nextInt(3), routes);
             Await await = new Await(booth(), op);
-            if (!Weft.start(() -> session.keys.booth("outer-" + name).holdDuring(await, relays))
-                    .join()) {
+            Booth outer = session.keys.booth("outer-" + name);
+            session.calls(op, relays, outer, booth());
+            if (!Weft.start(() -> outer.holdDuring(await, relays)).join()) {
                 session.record(new Event.WokeSpuriously(op));
             }
         });

@@ -13,6 +13,7 @@
 | A long fault allowed any number of evictions | Two in each 10 s |
 | An untried promise still gave `PASSED` | `PARTIAL`, exit code 3 |
 | `bench` ignored interrupts in its warm-up, and excused every failure after the first fault | It judges them, and excuses only plans that began within 10 s of a fault |
+| The simulation gave an error 5 s more for each further fault anywhere | It is due 5 s after the first fault that hit the chain |
 | CI had no partition and no real power cut | It has one of each, where it has root |
 
 ## What still is excused, and why

@@ -15,7 +15,7 @@ import java.util.Set;
 
 /**
  * P6. A started thread with a frame on a process that dies or stays out of reach is over within 5 s, for any origin that
- * keeps running. The time counts again from each further fault.
+ * keeps running. Further faults give it no more time.
  */
 public final class FailuresAreReportedInTime implements Observer {
     static final long LIMIT_NANOS = 5 * Timeline.SECOND;
@@ -70,13 +70,7 @@ public final class FailuresAreReportedInTime implements Observer {
         // After a pause that ends in time, the thread may leave the process before another fault kills that.
         boolean spared =
                 !storm.lastsUntil(now) && (lost.stack().process.isAlive() || (hasLeft(step) && !storm.fault.kills()));
-        if (plan.isDone() || !origin.isAlive() || spared) {
-            return;
-        }
-        long due = weather.storms().getLast().start + LIMIT_NANOS;
-        if (due > now) {
-            timeline.after(due - now, () -> check(step, lost, storm));
-        } else if (!weather.froze(origin.host, now - LIMIT_NANOS)) {
+        if (!plan.isDone() && origin.isAlive() && !spared && !weather.froze(origin.host, now - LIMIT_NANOS)) {
             timeline.fail("P6", plan + " has no error 5 s after " + storm.fault + " of " + lost.host());
         }
     }

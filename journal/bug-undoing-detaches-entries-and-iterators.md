@@ -1,17 +1,23 @@
-# An undoing detaches other threads' map entries and iterators
+# An undoing detached other threads' map entries and iterators
 
-**Find:** `recheck/21`, by a model's test. **It is open, and no fix has been tried yet.**
+**Find:** `recheck/21`, by a model's test.
 
 **How it showed.** A holder changed a collection in a final field, and a node was killed under it. Another thread was in a loop over that collection.
 One that waited there had its `entry.setValue(99)` acknowledged and lost. Without the monitor, a loop over a `ConcurrentLinkedQueue` of a to d saw `abcabcd`,
-and one over a `ConcurrentSkipListSet` saw `abc`. None got an error.
+and one over a `ConcurrentSkipListSet` saw `abc`. None got an error. A loop that caught its own refused release and went on saw `abcabcd` too.
 
-**Cause, by reading.** `FieldRestorer` refills the collection in place, which gives it new nodes. Its elements are all paired or atoms, so `Replaced.fields` is 0
-and `Restorer.mayHold` fails nobody. The JDK's own nodes are not counted as replaced parts.
+**Cause.** `FieldRestorer` refills the collection in place, which gives it new nodes. Its elements were all paired or atoms, so nothing counted as replaced.
 
-**Proposed fix.** The find spells none out. Its cause suggests counting a refilled collection's nodes as replaced parts, so that a frame which may hold one fails.
+**Fix.** A refilled collection is reported, and each frame that may have a place in it fails. A frame has *walked* every field that it reaches, unless the
+weaver sees the value go straight to `add`, `put`, `poll` or the like. So a use that nobody thought of fails the thread. The names count only for a field that holds one
+of the JDK's collections itself. The thread whose release was refused goes on, so the collections that it has walked are replaced instead.
 
-**Tests.** `UndoingTest.aWaiterKeepsItsMapEntryOrFails` and `aLoopOverAConcurrentQueueSeesEachElementOnceOrFails` are expected to fail. The first kills a node, and the second undoes the hold
-by a refusal. The sorted set has no test.
+Counting a refilled collection as replaced would have been one line. It would fail every waiter that has put its own job in a queue whenever one producer died.
 
-**A wrong test.** The map's test used a refusal at first. There `setValue` threw `RefusedError`, so the write was not lost in silence. Why a kill differs was not looked into.
+**Not covered.** Code that is in no frame of the object, and loops over a part that it got through a static, is not told.
+
+**Tests.** `UndoingTest.aWaiterKeepsItsMapEntryOrFails`, `aLoopOverAConcurrentQueueSeesEachElementOnceOrFails`, `soDoesAnyOtherWalk` and
+`aLoopThatGoesOnAfterItsOwnRefusalRepeatsNothing`. All four failed without the fix.
+
+**Cost.** A thread that has once walked a collection in its call now fails when that is undone, even if its loop is over. One that goes on after
+its own refused release is refused if it then changes a walked collection through a local variable. Reading a field tests one more mask; that was not timed.

@@ -253,9 +253,9 @@ final class Bodies implements Application {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep) {
+    public Replaced restore(Object body, byte[] state, long keep, long walked) {
         Parts.undoing(Identity.require(body));
-        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep));
+        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep, walked));
         Parts.undone(Identity.require(body));
         return replaced;
     }

@@ -77,8 +77,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep) {
-        return bodyFields.restore(body, state, keep);
+    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+        return bodyFields.restore(body, state, keep, walked);
     }
 
     @Override

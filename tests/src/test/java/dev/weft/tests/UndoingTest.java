@@ -13,7 +13,6 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -29,10 +29,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What an undoing leaves: the state of a fresh load, and no thread that goes on with something else or sleeps for ever. */
@@ -598,8 +600,8 @@ class UndoingTest {
         }
     }
 
+    /** recheck/21 */
     @Test
-    @KnownBug("recheck/21")
     void aWaiterKeepsItsMapEntryOrFails() throws Exception {
         Scene scene = new Scene();
         Rates rates = scene.get(Rates.class);
@@ -633,8 +635,8 @@ class UndoingTest {
         }
     }
 
+    /** recheck/21 */
     @Test
-    @KnownBug("recheck/21")
     void aLoopOverAConcurrentQueueSeesEachElementOnceOrFails() throws Exception {
         String tag = "{" + UUID.randomUUID() + "}";
         Depot depot = Weft.get(Depot.class, tag);
@@ -644,5 +646,99 @@ class UndoingTest {
         assertThatThrownBy(depot::addInVain).isInstanceOf(RefusedError.class);
         billing.add(1);
         assertThat(outcome(biller)).isIn("abcd", "failed");
+    }
+
+    @Shared
+    static class Fleet {
+        static final class Roster {
+            private final Set<String> names = new ConcurrentSkipListSet<>(List.of("a", "b", "c", "d"));
+
+            /** It is named like a method of the JDK's that gives no iterator. */
+            Iterator<String> take() {
+                return names.iterator();
+            }
+        }
+
+        private final Roster roster = new Roster();
+        private final Set<String> trucks = new ConcurrentSkipListSet<>(List.of("a", "b", "c", "d"));
+        private final Queue<String> waiting = new ConcurrentLinkedQueue<>(List.of("a", "b", "c", "d"));
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        String bill(int way, Box billing) {
+            StringBuilder billed = new StringBuilder();
+            Consumer<String> step = truck -> {
+                if (billed.append(truck).length() == 2) {
+                    pauseIn(billing);
+                }
+            };
+            switch (way) {
+                case 0 -> trucks.forEach(step);
+                case 1 -> waiting.stream().forEachOrdered(step);
+                default -> {
+                    for (Iterator<String> names = roster.take(); names.hasNext(); ) {
+                        step.accept(names.next());
+                    }
+                }
+            }
+            return billed.toString();
+        }
+
+        String billAndFailOnce() {
+            String billed = "";
+            for (String truck : waiting) {
+                billed += truck;
+                if (billed.length() == 2) {
+                    try {
+                        synchronized (this) {
+                            waiting.remove("a");
+                            spoiler = new ThreadLocal<>();
+                        }
+                    } catch (RefusedError _) {
+                        billed += "!";
+                    }
+                }
+            }
+            return billed + " " + waiting;
+        }
+
+        synchronized void addInVain() {
+            roster.names.add("x");
+            trucks.add("x");
+            waiting.add("x");
+            spoiler = new ThreadLocal<>();
+        }
+    }
+
+    private static void pauseIn(Box gate) {
+        try {
+            gate.awaitCount(gate.add(1) + 1);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** recheck/21 */
+    @Test
+    void soDoesAnyOtherWalk() throws Exception {
+        List<String> found = new ArrayList<>();
+        for (int way : new int[] {0, 1, 2}) {
+            Fleet fleet = Weft.get(Fleet.class, UUID.randomUUID().toString());
+            Box billing = Box.fresh();
+            LogicalThread<String> biller = Weft.start(() -> fleet.bill(way, billing));
+            billing.awaitCount(1);
+            assertThatThrownBy(fleet::addInVain).isInstanceOf(RefusedError.class);
+            billing.add(1);
+            found.add(outcome(biller));
+        }
+        assertThat(found).isSubsetOf("abcd", "failed");
+    }
+
+    /** recheck/21 */
+    @Test
+    void aLoopThatGoesOnAfterItsOwnRefusalRepeatsNothing() {
+        assertThat(Weft.get(Fleet.class, UUID.randomUUID().toString()).billAndFailOnce())
+                .isEqualTo("ab!cd [a, b, c, d]");
     }
 }

@@ -207,8 +207,15 @@ public final class Hooks {
 
     /** A transient field's mask has all the bits. */
     public static void reached(Frame frame, long mask) {
-        if ((frame.reached & mask) != mask) {
+        if ((frame.reached & frame.walked & mask) != mask) {
             frame.reach(mask);
+        }
+    }
+
+    /** The method only adds, finds or removes elements of the field's value, if that is a collection of the JDK's. */
+    public static void reachedElements(Frame frame, long mask) {
+        if ((frame.reached & mask) != mask) {
+            frame.reachElements(mask);
         }
     }
 
@@ -251,7 +258,7 @@ public final class Hooks {
         if (value == null || isUnchangedByLookups(value)) {
             glanced(frame, mask);
         } else {
-            reached(frame, mask);
+            reachedElements(frame, mask);
         }
     }
 

@@ -112,8 +112,12 @@ public interface Application {
         return false;
     }
 
-    /** Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. */
-    Replaced restore(Object body, byte[] state, long keep);
+    /**
+     * Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone.
+     *
+     * @param walked fields whose collections are replaced instead, since a thread that goes on may be in a loop over them
+     */
+    Replaced restore(Object body, byte[] state, long keep, long walked);
 
     /** Comes before {@link #restore} if a thread will go on in the body. It may not change what gets replaced. */
     default void outliving(Object body, byte[] state) {}

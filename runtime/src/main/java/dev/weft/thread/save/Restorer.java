@@ -191,12 +191,14 @@ public final class Restorer {
                 stopTasks(resident);
             }
         }
-        if (hasFrameIn(saver, resident)) {
+        List<Frame> spared = framesIn(saver, resident);
+        if (!spared.isEmpty()) {
             app.outliving(body, state);
         }
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         boolean differs = changes.diff.differing(undone) != 0;
-        Replaced replaced = app.restore(body, state, ~undone);
+        long walked = spared.stream().mapToLong(frame -> frame.walked).reduce(0, (a, b) -> a | b);
+        Replaced replaced = app.restore(body, state, ~undone, walked);
         // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident))) && app.hasCaches(body)) {
             giveUp(resident, saver, "and its transient fields start again");
@@ -226,7 +228,9 @@ public final class Restorer {
     private static boolean mayHold(Frame frame, Replaced replaced) {
         return (replaced.unmarked() && frame.hasUsedState())
                 || (replaced.movable() && frame.mayHoldMovedPart())
-                || ((frame.touched() | frame.glanced) & replaced.fields()) != 0;
+                || ((frame.touched() | frame.glanced) & replaced.fields()) != 0
+                || (frame.walked & replaced.refilled()) != 0
+                || (frame.reachable() & replaced.refilledBelow()) != 0;
     }
 
     /** No comparison shows a change to a transient field, so it counts whether the hold's code could get at one. */
@@ -239,13 +243,14 @@ public final class Restorer {
         }
     }
 
-    private static boolean hasFrameIn(ThreadSegment saver, ResidentObject resident) {
+    private static List<Frame> framesIn(ThreadSegment saver, ResidentObject resident) {
+        List<Frame> frames = new ArrayList<>();
         for (Frame frame = saver.frame(); frame != null; frame = frame.outer) {
             if (frame.resident == resident) {
-                return true;
+                frames.add(frame);
             }
         }
-        return false;
+        return frames;
     }
 
     /** Adds the calls that have a change in those fields to the list, and returns the fields with their other ones. */

@@ -80,6 +80,9 @@ public final class Frame {
     /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
     public long reached;
 
+    /** The fields of whose collections it may have an iterator, an entry or a view. No save clears them. */
+    public long walked;
+
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
     public long filled;
 
@@ -309,6 +312,12 @@ public final class Frame {
 
     /** Marks the fields, before its code can get at their parts. */
     public void reach(long fields) {
+        reachElements(fields);
+        walked |= fields;
+    }
+
+    /** As {@link #reach}, if its code only adds, finds or removes elements, and so gets at no node of a collection. */
+    public void reachElements(long fields) {
         if ((reached & fields) != fields) {
             approach(fields);
             reached |= fields;
@@ -323,7 +332,7 @@ public final class Frame {
 
     /** Its code is about to change a part of these fields. */
     public void admit(long fields) {
-        reach(fields);
+        reachElements(fields);
         if (segment != null && (admitted & fields) != fields) {
             admitted |= fields;
         }
@@ -525,6 +534,7 @@ public final class Frame {
         if (fields != 0) {
             approach(fields);
             aliased |= fields;
+            walked |= fields;
         }
     }
 

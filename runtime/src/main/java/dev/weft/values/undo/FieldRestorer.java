@@ -14,6 +14,7 @@ import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +42,9 @@ final class FieldRestorer {
 
     private final Reuse reuse;
 
+    /** The saved collections whose live ones are filled again. */
+    private final Set<Object> refilledCollections = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
     private List<Object> originals = List.of();
 
@@ -52,8 +56,8 @@ final class FieldRestorer {
         this.reuse = new Reuse(saved.objects().size());
     }
 
-    /** Restores all fields but those in {@code keep}. */
-    Replaced restore(List<BodyField> all, byte[] state, long keep, ObjectTables tables) {
+    /** Restores all fields but those in {@code keep}, and refills no collection of those in {@code walked}. */
+    Replaced restore(List<BodyField> all, byte[] state, long keep, long walked, ObjectTables tables) {
         ObjectTable last = tables.maybeTable(body, state);
         originals = last == null ? List.of() : last.objects();
         Map<BodyField, List<EncodedValue>> changed = pairUnchanged(all);
@@ -61,7 +65,8 @@ final class FieldRestorer {
         for (boolean kept : new boolean[] {true, false}) {
             for (BodyField field : changed.keySet()) {
                 if (field.isIn(keep) == kept && field.isFixed()) {
-                    pairThroughFinalFields(field.slot.get(saved.body()), field.slot.get(body), !kept);
+                    pairThroughFinalFields(
+                            field.slot.get(saved.body()), field.slot.get(body), !kept, field.isIn(walked));
                 }
             }
         }
@@ -74,6 +79,8 @@ final class FieldRestorer {
         tables.putTable(body, state, changed.keySet().stream().anyMatch(field -> field.isIn(keep)) ? null : table);
         long replaced = 0;
         boolean movable = false;
+        long refilled = 0;
+        long refilledBelow = 0;
         for (BodyField field : all) {
             List<EncodedValue> versions = changed.get(field);
             if (field.isIn(keep) || (versions == null && field.slot.isReference())) {
@@ -88,9 +95,15 @@ final class FieldRestorer {
                     unmarked |= !searchedAll && !codecs.isMutable(then);
                 }
                 replaced |= losesAPart(versions.getFirst(), versions.getLast()) ? field.bit : 0;
+                for (Object then : versions.getFirst().objects()) {
+                    if (refilledCollections.contains(then)) {
+                        refilled |= then == fixed ? field.bit : 0;
+                        refilledBelow |= then == fixed ? 0 : field.bit;
+                    }
+                }
             }
         }
-        return new Replaced(replaced, movable, unmarked);
+        return new Replaced(replaced, movable, unmarked, refilled, refilledBelow);
     }
 
     /**
@@ -192,7 +205,8 @@ final class FieldRestorer {
     }
 
     /** A final field still holds the object that it held at the save. Any other may hold a stranger. */
-    private void pairThroughFinalFields(@Nullable Object firstThen, @Nullable Object firstNow, boolean refill) {
+    private void pairThroughFinalFields(
+            @Nullable Object firstThen, @Nullable Object firstNow, boolean refill, boolean isWalked) {
         List<@Nullable Object> due = new ArrayList<>(Arrays.asList(firstThen, firstNow));
         while (!due.isEmpty()) {
             Object now = due.removeLast();
@@ -206,8 +220,12 @@ final class FieldRestorer {
                 continue;
             }
             TypeCodec of = codecs.of(now.getClass());
-            if (!refill || (of.is(TypeCodec.REFILLABLE) && !QueueLocks.isHeld(now))) {
+            boolean hasNodes = of.isJdkObject() && (now instanceof Collection || now instanceof Map);
+            if (!refill || (of.is(TypeCodec.REFILLABLE) && !QueueLocks.isHeld(now) && !(hasNodes && isWalked))) {
                 pair(then, now, refill);
+                if (refill && hasNodes) {
+                    refilledCollections.add(then);
+                }
                 for (FieldSlot slot : of instanceof ObjectCodec object ? object.references() : new FieldSlot[0]) {
                     if (Modifier.isFinal(slot.field().getModifiers())) {
                         due.add(slot.get(then));

@@ -118,7 +118,7 @@ final class FieldSites {
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(
                 verdict != Glance.Verdict.HARMLESS
-                        ? "reached"
+                        ? Glance.usesOnlyElements(site, index) ? "reachedElements" : "reached"
                         : readsNoElement(site, index) ? "glancedOnce" : "glanced");
         return 0;
     }

@@ -32,6 +32,11 @@ final class Glance {
     private static final Set<String> LOOKUPS =
             Names.words("size isEmpty get getOrDefault getFirst getLast peek contains containsKey");
 
+    /** In the JDK's collections, these and the look-ups give out no iterator, view or entry. */
+    private static final Set<String> UPDATES = Names.words("""
+            add addFirst addLast addAll offer offerFirst offerLast push put putIfAbsent putAll set replace clear
+            remove removeFirst removeLast poll pollFirst pollLast pop take peekFirst peekLast element first last""");
+
     private final WovenMethod site;
     private final Set<List<Object>> followed = new HashSet<>();
     private boolean searched;
@@ -45,6 +50,19 @@ final class Glance {
         return !glance.isHarmless(read, true)
                 ? Verdict.MAY_CHANGE
                 : glance.searched ? Verdict.LOOKUP : Verdict.HARMLESS;
+    }
+
+    /** Whether the field's value is only the receiver of calls that leave the caller with no place in a collection. */
+    static boolean usesOnlyElements(WovenMethod site, int read) {
+        Operands.Value value = site.operands.output(read);
+        return value != null
+                && !value.isLost()
+                && value.consumers.stream()
+                        .allMatch(consumer -> site.listing.at(consumer) instanceof InvokeInstruction call
+                                && call.opcode() != Opcode.INVOKESTATIC
+                                && site.operands.inputs(consumer).lastIndexOf(value) == 0
+                                && (LOOKUPS.contains(call.name().stringValue())
+                                        || UPDATES.contains(call.name().stringValue())));
     }
 
     /** {@code whole} says that the instruction gives the field's own value, the only one whose class is checked. */

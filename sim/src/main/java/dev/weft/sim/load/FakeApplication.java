@@ -88,7 +88,7 @@ final class FakeApplication implements Application {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep) {
+    public Replaced restore(Object body, byte[] state, long keep, long walked) {
         ((Body) body).take(Body.read(state), ~keep);
         return Replaced.NOTHING;
     }

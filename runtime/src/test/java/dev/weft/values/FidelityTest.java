@@ -1,13 +1,16 @@
 package dev.weft.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.RefusedError;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.Text;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.identity.Constants;
 import dev.weft.wire.Out;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +24,9 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +60,27 @@ class FidelityTest {
 
     private static URI relative(String path) {
         return URI.create("http://depot/logs/").relativize(URI.create("http://depot/logs/" + path));
+    }
+
+    /** core3/05 */
+    @Test
+    void aBrokenBarrierStaysBroken() {
+        CyclicBarrier barrier = new CyclicBarrier(2);
+        assertThat(reloaded(barrier).isBroken()).isFalse();
+        assertThatThrownBy(() -> barrier.await(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        CyclicBarrier copy = reloaded(barrier);
+        assertThat(copy.isBroken()).isTrue();
+        assertThat(copy.getParties()).isEqualTo(2);
+        assertThat(copy.getNumberWaiting()).isZero();
+    }
+
+    /** A folder's listing gives such a path for a name that is not in this process's encoding. */
+    @Test
+    void aPathThatItsTextDoesNotNameIsRefused() {
+        assertThat(reloaded(Path.of("/depot/cafe"))).hasToString("/depot/cafe");
+        assertThatThrownBy(() -> reloaded(Path.of(URI.create("file:///depot/caf%E9"))))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Use its URI");
     }
 
     /** field/08 */

@@ -102,7 +102,7 @@ public final class LogStore implements Store, Closeable {
         Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), sizes);
         try (var _ = loop.lock()) {
             LogStore store = new LogStore(loop, disk, recovered, writer, janitor, sizes);
-            store.log.segments.release(store.contents.floor(recovered.end));
+            store.log.segments.release(recovered.floor);
             return store;
         }
     }

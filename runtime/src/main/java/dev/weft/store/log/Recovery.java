@@ -41,6 +41,9 @@ final class Recovery {
     /** The position after the last record. */
     long end;
 
+    /** By the last frame, the log is needed from here on. A later start that finds less of it reports damage. */
+    long floor;
+
     Store.@Nullable Damage damage;
 
     private final Disk disk;
@@ -51,7 +54,6 @@ final class Recovery {
     private OptionalLong salt;
 
     private long start = -1;
-    private long floor;
     private boolean broken;
 
     /** Frames may be hidden after the last one found. */

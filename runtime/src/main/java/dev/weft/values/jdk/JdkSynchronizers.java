@@ -105,16 +105,24 @@ final class JdkSynchronizers {
                 FieldSlot.of(java.util.concurrent.locks.AbstractQueuedSynchronizer.class, "state");
     }
 
+    /** The head has the number of parties, negated if the barrier is broken. Its lock is not taken, since a stopped thread may have it. */
     private static TypeCodec barriers(String name) {
         FieldSlot action = FieldSlot.of(CyclicBarrier.class, "barrierCommand");
+        FieldSlot generation = FieldSlot.of(CyclicBarrier.class, "generation");
+        FieldSlot broken = FieldSlot.of(generation.field().getType(), "broken");
         return FunctionCodec.<CyclicBarrier>object(
                 name,
                 TypeCodec.REFILLABLE,
                 (v, w) -> {
-                    w.out().i32(v.getParties());
+                    w.out().i32(broken.bits(generation.require(v)) == 0 ? v.getParties() : -v.getParties());
                     return new Object[] {action.get(v)};
                 },
-                (head, parts, r) -> new CyclicBarrier(head.i32()),
+                (head, parts, r) -> {
+                    int parties = head.i32();
+                    CyclicBarrier barrier = new CyclicBarrier(Math.abs(parties));
+                    broken.setBits(generation.require(barrier), parties < 0 ? 1 : 0);
+                    return barrier;
+                },
                 (v, node) -> action.set(v, node.parts()[0]));
     }
 

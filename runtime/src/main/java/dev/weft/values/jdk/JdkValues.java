@@ -24,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.Charset;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.sql.Timestamp;
 import java.util.BitSet;
@@ -246,7 +247,15 @@ final class JdkValues {
         if (path.getFileSystem() != java.nio.file.FileSystems.getDefault()) {
             throw new ValueException("the path belongs to a file system that only this process has open. Use its URI");
         }
-        return path.toString();
+        try {
+            if (Path.of(path.toString()).equals(path)) {
+                return path.toString();
+            }
+        } catch (InvalidPathException _) {
+            // Its text cannot be encoded again.
+        }
+        throw new ValueException(
+                "the path's name is not in this process's encoding, so its text names another file. Use its URI");
     }
 
     /** A language tag cannot hold every locale that {@link Locale#of} makes, and those three names hold no script. */

@@ -156,6 +156,22 @@ class RecoveryTest {
         }
     }
 
+    /** A start forgets the copies that were being received, so it needs less of the log than its last frame says. */
+    @Test
+    void aSecondCrashJustAfterAStartIsNoDamage() throws IOException {
+        Random random = new Random(0);
+        Rig first = new Rig(new MemoryDisk());
+        Store.Staged _ = first.store.stage(0);
+        for (int i = 0; i < 8; i++) {
+            put(first.store.create(1), ref(0), bytes(random, 300));
+            first.settle();
+        }
+        new Rig(first.disk).settle();
+        Store third = new Rig(first.disk).store;
+        assertThat(third.damage()).isNull();
+        assertThat(state(third)).isEqualTo(state(first.store));
+    }
+
     @Test
     void damageLeavesOnlyStatesThatCopiesReallyHad() throws IOException {
         int reported = 0;

@@ -12,4 +12,4 @@ Find `tools/02`, by a model's test.
 
 **Cost.** One lookup for each key in a load that meets a changed class, and in every load of a library's sorted set.
 
-**Open.** The state ought to open (`aLibrarysTableOpensAfterItsKeysHaveChanged`). Building the table again through its serialisation hooks was considered and not tried: views and inner sets, such as a multimap's, refer to the old table, and have no hooks of their own. An edit of only `hashCode` or `compareTo` changes no layout, and is still not noticed.
+**Open in 0.3.0**, and [since fixed](bug-library-table-after-an-edit.md). The state ought to open (`aLibrarysTableOpensAfterItsKeysHaveChanged`). Building the table again through its serialisation hooks was considered and not tried: views and inner sets, such as a multimap's, refer to the old table, and have no hooks of their own. An edit of only `hashCode` or `compareTo` changes no layout, and is still not noticed.

@@ -14,4 +14,4 @@ Find `tools/01`, by a model's test.
 
 **Limit.** A changed `extends` clause is not noticed in a state that 0.2.0 saved last. Checking all such states would refuse those whose contents never fitted, as after an unchecked cast, under unchanged classes.
 
-**Nearly missed.** A saved constant has a hash of its encoding, layouts included. That hash is taken from layouts as 0.2.0 wrote them, or else each old constant would load as a copy. The value format's version stays 1 for the same reason: it is the first byte of what is hashed.
+**Nearly missed.** A saved constant has a hash of its encoding, layouts included. That hash is taken from layouts as 0.2.0 wrote them, or else each old constant would load as a copy. In 0.3.0 the value format's version [stayed 1](bug-value-format-kept-its-number.md) for the same reason: it is the first byte of what is hashed.

@@ -14,4 +14,9 @@ Saving the hashes was the other way. It would not have opened the states that ar
 
 **Cost.** A small key's state is read for each question, where it was loaded once.
 
-**Open.** A key whose `hashCode` has a `synchronized` block, or reads a transient field of a class with a hook, is still loaded, and its keys in turn.
+**Second fix.** A `hashCode` with a `synchronized` block was still loaded. It now runs on the scratch copy too, whose monitor is nobody else's. The same hole was open for every
+method that bytecode could not show to be pure. A call that is made to hash or compare keys now says so (`KeyUse`). Once loads are 100 deep, such a call is tried on the copy whatever it
+calls, and its answer counts if the copy's state is unchanged. Tests: `ReloadingTest.aLongRingOfKeysLoadsThoughTheirHashHasASynchronizedBlock` and `aLongRingOfSortedKeysIsSortedAnewWhateverTheirOrderCalls`.
+It costs a byte in those requests, and two encodings of each such copy.
+
+**Limit.** A key that reads a transient field of a class with a load hook is still loaded, and its keys in turn: only the hook can give that field its value.

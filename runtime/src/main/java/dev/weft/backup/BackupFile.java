@@ -33,7 +33,9 @@ import java.util.zip.CheckedOutputStream;
  * </pre>
  */
 public final class BackupFile implements AutoCloseable {
-    private static final int VERSION = 1;
+    /** Version 1 has the same grammar, and only states of the first value format. */
+    private static final int VERSION = 2;
+
     private static final byte[] MAGIC = "WEFTBACK".getBytes(StandardCharsets.US_ASCII);
     private static final int BUFFER_BYTES = 1 << 20;
 
@@ -116,9 +118,9 @@ public final class BackupFile implements AutoCloseable {
         long body = channel.size() - MAGIC.length - 2 * Integer.BYTES;
         if (body >= Integer.BYTES) {
             int version = in.readInt();
-            if (version != VERSION) {
-                throw new IllegalArgumentException(file + " has backup format " + version + ", and this Weft reads "
-                        + VERSION + "; use the Weft that wrote it, or a later one");
+            if (version < 1 || version > VERSION) {
+                throw new IllegalArgumentException(file + " has backup format " + version
+                        + ", and this Weft reads up to " + VERSION + "; use the Weft that wrote it, or a later one");
             }
             in.skipNBytes(body);
             long sum = checksum.getValue();

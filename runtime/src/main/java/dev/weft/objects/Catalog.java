@@ -8,6 +8,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.IdentityMap;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.values.Values;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.wire.Bytes;
@@ -52,12 +53,12 @@ final class Catalog implements Values.References {
         return KnownClasses.isStoredName(storedName, loader);
     }
 
-    /** Reads state into a new body. */
+    /** Reads state into a new body, which may be a key that another load is asking. */
     void loading(Object body, Runnable read) {
-        filling(body, () -> {
+        KeyUse.NONE.during(() -> filling(body, () -> {
             read.run();
             return 0;
-        });
+        }));
     }
 
     /**

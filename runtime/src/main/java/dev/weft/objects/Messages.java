@@ -5,6 +5,7 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.task.Workers;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of requests and replies. A request is an operation's ID, then its arguments if it has any. A reply is a
+ * The bytes of requests and replies. A request is an operation's ID, perhaps a mark, then its arguments if it has any. A reply is a
  * kind, then a value if that kind has one. Both travel inside links, which carry the version.
  */
 final class Messages {
@@ -20,6 +21,9 @@ final class Messages {
     private static final byte RETURNED = 1;
     private static final byte THREW = 2;
     private static final byte NO_SUCH_OPERATION = 3;
+
+    /** Follows a request's ID if the call is made to hash or compare a key. No graph begins so. */
+    private static final byte FOR_KEYS = 0;
 
     private static final byte[] NOTHING_REPLY = {NOTHING};
 
@@ -35,6 +39,9 @@ final class Messages {
 
     byte[] request(Operation operation, @Nullable Object[] arguments) {
         Out out = scratch.take().i64(operation.id);
+        if (KeyUse.current() != KeyUse.NONE) {
+            out.u8(FOR_KEYS);
+        }
         if (arguments.length > 0) {
             for (int i = 0; i < arguments.length; i++) {
                 arguments[i] = Borrowed.unwrap(arguments[i]);
@@ -47,7 +54,15 @@ final class Messages {
     /** Reads what follows the ID. */
     @Nullable
     Object[] arguments(In request) {
+        if (isForKeys(request)) {
+            request.skip(1);
+        }
         return request.remaining() == 0 ? NO_ARGUMENTS : Workers.received(values.read(request));
+    }
+
+    /** Looks at what follows the ID. */
+    static boolean isForKeys(In request) {
+        return request.remaining() > 0 && request.array()[request.position()] == FOR_KEYS;
     }
 
     byte[] returned(@Nullable Object value, String what) {

@@ -6,7 +6,9 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.wire.In;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The copy is read with every call on a shared object cut off. Its collections of such keys are then complete, but cannot be
  * searched. So an answer that may rest on a search for a shared key is thrown away, and the object is loaded after all.
+ *
+ * <p>Where a load would go too deep, any method is tried on the copy if the caller is hashing or comparing keys. Its answer is
+ * thrown away if it has changed the copy.
  */
 final class Peeks {
     /** A larger object is rather loaded once, and kept, than read again for each of its neighbours. */
@@ -36,6 +41,9 @@ final class Peeks {
     private static final class Silence {
         boolean any;
         boolean anyButKeyMethods;
+
+        /** Those that only check an order leave their collection fit to be searched. */
+        boolean anyButForOrder;
     }
 
     private final Catalog catalog;
@@ -53,6 +61,7 @@ final class Peeks {
         if (SILENCE.isBound()) {
             SILENCE.get().any = true;
             SILENCE.get().anyButKeyMethods |= !Reads.isKeyMethod(operation.member());
+            SILENCE.get().anyButForOrder |= KeyUse.current() != KeyUse.ORDER;
             throw new CutOff();
         }
     }
@@ -63,8 +72,11 @@ final class Peeks {
         In in = new In(request);
         Operation operation = type.operation(in.i64());
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
+        KeyUse use = Messages.isForKeys(in) ? KeyUse.SEARCH : KeyUse.NONE;
+        boolean must = rather && use != KeyUse.NONE;
         if (operation == null
                 || reads == null
+                || !(reads.only() || must)
                 || (type.callbacks.hasOnLoad()
                         && (reads.transients() || !(rather || Reads.isKeyMethod(operation.member()))))
                 || (!rather && (state.length >= LARGE_BYTES || type.hasTransients()))) {
@@ -82,7 +94,10 @@ final class Peeks {
             if ((identity.hasAddedFields() && !rather) || (reading.anyButKeyMethods && reads.transients())) {
                 return null;
             }
-            return answer(identity, operation, messages.arguments(in), reading.any && reads.searches());
+            boolean inSilence = reads.searches() && (must ? reading.anyButForOrder : reading.any);
+            byte[] before = reads.only() ? null : values.save(copy);
+            byte[] reply = use.during(() -> answer(identity, operation, messages.arguments(in), inSilence));
+            return before == null || Arrays.equals(before, values.save(copy)) ? reply : null;
         } catch (Throwable e) {
             return null; // the real object meets the same, and knows what to do
         }

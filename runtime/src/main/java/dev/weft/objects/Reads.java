@@ -26,13 +26,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operation that has no effect, and has no {@code synchronized} block, may look at. That is {@code hashCode} or {@code equals}, by their
- * contract; the reading of a field; or a method whose code shows it.
+ * What an operation may look at.
  *
+ * @param only it has no effect: it is {@code hashCode} or {@code equals}, by their contract; the reading of a field; or a method
+ *     whose code shows it
  * @param transients a transient field of its object
  * @param searches a collection, by a key
  */
-record Reads(boolean transients, boolean searches) {
+record Reads(boolean only, boolean transients, boolean searches) {
     private static final ClassValue<Map<Operation, Optional<Reads>>> KNOWN = new ClassValue<>() {
         @Override
         protected Map<Operation, Optional<Reads>> computeValue(Class<?> type) {
@@ -42,7 +43,7 @@ record Reads(boolean transients, boolean searches) {
 
     private static final Set<String> LOOKUPS = Set.of("get", "getOrDefault", "getFirst", "size", "isEmpty");
 
-    /** Null if it may have an effect. */
+    /** Null if it assigns a field, or its code cannot be found. */
     static @Nullable Reads maybeOf(Class<?> type, Operation operation) {
         Optional<Reads> known = KNOWN.get(type).get(operation);
         if (known == null) {
@@ -65,20 +66,19 @@ record Reads(boolean transients, boolean searches) {
 
     private static @Nullable Reads analyse(Class<?> type, Operation operation) {
         if (operation.member() instanceof Field field) {
-            return operation.writes() ? null : new Reads(Modifier.isTransient(field.getModifiers()), false);
+            return operation.writes() ? null : new Reads(true, Modifier.isTransient(field.getModifiers()), false);
         }
         Scan scan = new Scan(ClassFiles.chain(type));
         boolean found = scan.follow(signature((Method) operation.member()));
-        return !found || scan.locks || (scan.mayAct && !isKeyMethod(operation.member()))
-                ? null
-                : new Reads(scan.transients, scan.searches);
+        return found
+                ? new Reads(!scan.mayAct || isKeyMethod(operation.member()), scan.transients, scan.searches)
+                : null;
     }
 
     /** Goes through a method, and all of its own class's that it calls. */
     private static final class Scan {
         private final List<ClassModel> chain;
         private final Set<String> followed = new HashSet<>();
-        boolean locks;
         boolean mayAct;
         boolean transients;
         boolean searches;
@@ -103,7 +103,7 @@ record Reads(boolean transients, boolean searches) {
 
         private void see(CodeElement element) {
             switch (element) {
-                case MonitorInstruction _ -> locks = true;
+                case MonitorInstruction _ -> mayAct = true;
                 case ArrayStoreInstruction _ -> mayAct = true;
                 case FieldInstruction access -> {
                     mayAct |= access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC;

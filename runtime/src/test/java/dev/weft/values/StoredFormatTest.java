@@ -1,6 +1,7 @@
 package dev.weft.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,5 +72,22 @@ class StoredFormatTest {
             byte[] state = java.util.Base64.getMimeDecoder().decode(in.readAllBytes());
             assertThat(codecs.load(Sample.class, state)).hasToString(new Sample().toString());
         }
+    }
+
+    /** 0.2.0 cannot read today's layouts, and knows only format 1. */
+    @Test
+    void whatIsWrittenHasVersionTwoAndALaterOneIsRefused() {
+        for (Object body : List.of(new Sample(), new Leg("flat", 1, Mode.RAIL))) {
+            byte[] state = codecs.codec.save(body);
+            assertThat(state[0]).isEqualTo((byte) 2);
+            state[0] = 3;
+            assertThatThrownBy(() -> codecs.load(body.getClass(), state)).hasMessageContaining("format 3");
+        }
+    }
+
+    @Test
+    void whatIsHashedForAConstantKeepsVersionOne() {
+        assertThat(codecs.graphs.encodeForStoredHash(1).bytes()).startsWith(1);
+        assertThat(codecs.contents(1)).startsWith(1);
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.KnownBug;
@@ -15,13 +16,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Objects whose load depends on the application's code are saved, and read after a restart with an edited version. */
 class ReloadingTest {
+    private static final Path GUAVA = TestCluster.locationOf(ImmutableMap.class);
+
     private static final String APP = """
+            import com.google.common.collect.*;
             import dev.weft.*;
             import java.io.*;
             import java.util.*;
             import java.util.function.Supplier;
+            import java.util.stream.IntStream;
 
-            class Ranking { static int compare(int a, int b) { return Integer.compare(a, b); } }
+            class Ranking {
+                static int compare(int a, int b) { return Integer.compare(a, b); }
+                static int hash(int a) { return 3 * a; }
+            }
             class ByHelper implements Comparator<Player> {
                 public int compare(Player a, Player b) { return Ranking.compare(a.rank(), b.rank()); }
             }
@@ -71,6 +79,37 @@ class ReloadingTest {
                 public boolean equals(Object other) { return other instanceof Town town && town.name.equals(name); }
             }
 
+            @Shared class Port implements Comparable<Port> {
+                final List<String> names = List.of(Weft.keyOf(this));
+                final TreeSet<Port> near = new TreeSet<>();
+                static Port at(int i) { return Weft.get(Port.class, "" + i % 2100); }
+                int number() { return names.stream().mapToInt(Integer::parseInt).sum(); }
+                public int compareTo(Port other) { return Ranking.compare(number(), other.number()); }
+                synchronized void connect(Port one, Port two) { near.addAll(List.of(one, two)); }
+                synchronized List<Integer> near() { return near.stream().map(Port::number).toList(); }
+            }
+
+            record Lane(int from) implements Comparable<Lane> {
+                public int hashCode() { return Ranking.hash(from); }
+                public int compareTo(Lane other) { return Ranking.compare(from, other.from); }
+            }
+            @Shared class Tables {
+                final Map<Lane, Integer> hashed = Maps.toMap(IntStream.range(0, 20).mapToObj(Lane::new).toList(), Lane::from);
+                final SortedMap<Lane, Integer> sorted = ImmutableSortedMap.copyOf(hashed);
+                Object spoiler;
+                static long found(Map<Lane, Integer> map) {
+                    return IntStream.range(0, 20).filter(i -> map.getOrDefault(new Lane(i), -1) == i).count();
+                }
+                synchronized String show() { return found(hashed) + " " + found(sorted) + " first " + sorted.firstKey().from(); }
+                synchronized void spoil() { show(); spoiler = Thread.currentThread(); }
+                static String showAroundAnUndoing() {
+                    Tables tables = Weft.get(Tables.class, "t");
+                    String before = tables.show();
+                    try { tables.spoil(); } catch (RefusedError e) { return before + ", again " + tables.show(); }
+                    return "not undone";
+                }
+            }
+
             public class App {
                 static void print(String label, Supplier<Object> answer) {
                     try {
@@ -87,11 +126,14 @@ class ReloadingTest {
                         Weft.get(Offer.class, "plain").set("1200");
                         Weft.get(Offer.class, "comma").set("1,200");
                         for (int i = 0; i < 2100; i++) Town.at(i).connect(Town.at(i + 1));
+                        IntStream.range(0, 2100).parallel().forEach(i -> Port.at(i).connect(Port.at(i + 1), Port.at(i + 2)));
                     }
                     print("itself", Weft.get(League.class, "itself")::show);
                     print("helper", Weft.get(League.class, "helper")::show);
                     print("plain", Weft.get(Offer.class, "plain")::amount);
                     print("comma", Weft.get(Offer.class, "comma")::amount);
+                    print("tables", Tables::showAroundAnUndoing);
+                    print("sorted ring", () -> Port.at(0).near() + " " + Port.at(1000).near());
                     print("ring", () -> Town.at(0).isNear(Town.at(1)));
                 }
             }
@@ -103,12 +145,13 @@ class ReloadingTest {
     static void saveAndRestart(@TempDir Path dir) throws Exception {
         // The ring gets its synchronized block only here, since building it already loads towns.
         String edited = APP.replace("Integer.compare", "-Integer.compare")
+                .replace("3 * a", "5 * a + 1")
                 .replace("return name.hashCode();", "synchronized (this) { return name.hashCode(); }");
-        Path older = Programs.compile(dir.resolve("older"), "App", APP);
-        Path newer = Programs.compile(dir.resolve("newer"), "App", edited);
-        try (TestCluster cluster = TestCluster.start("reloading", ClusterSpec.of(1, List.of(older)))) {
+        Path older = Programs.compile(dir.resolve("older"), "App", APP, GUAVA);
+        Path newer = Programs.compile(dir.resolve("newer"), "App", edited, GUAVA);
+        try (TestCluster cluster = TestCluster.start("reloading", ClusterSpec.of(1, List.of(older, GUAVA)))) {
             assertThat(run(cluster, "write")).contains("helper: [1, 2, 3, 4, 5] finds 5", "ring: true");
-            cluster.restart(List.of(newer));
+            cluster.restart(List.of(newer, GUAVA));
             reloaded = run(cluster, "read");
         }
     }
@@ -124,8 +167,8 @@ class ReloadingTest {
         assertThat(reloaded).contains("itself: [5, 4, 3, 2, 1] finds 5");
     }
 
+    /** Shows helper-order. */
     @Test
-    @KnownBug("helper-order")
     void sharedKeysAreSortedAnewAfterAnEditOfOnlyAHelperClass() {
         assertThat(reloaded).contains("helper: [5, 4, 3, 2, 1] finds 5");
     }
@@ -141,8 +184,19 @@ class ReloadingTest {
         assertThat(reloaded).containsAnyOf("comma: 1200", "comma: failed");
     }
 
+    /** Shows tools/02. */
     @Test
-    @KnownBug("field/15")
+    void aLibrarysTablesFindTheirKeysAfterAnEditOfOnlyTheirHashOrOrder() {
+        assertThat(reloaded).contains("tables: 20 20 first 19, again 20 20 first 19");
+    }
+
+    @Test
+    void aLongRingOfSortedKeysIsSortedAnewWhateverTheirOrderCalls() {
+        assertThat(reloaded).contains("sorted ring: [2, 1] [1002, 1001]");
+    }
+
+    /** Shows field/15. */
+    @Test
     void aLongRingOfKeysLoadsThoughTheirHashHasASynchronizedBlock() {
         assertThat(reloaded).contains("ring: true");
     }

@@ -54,11 +54,20 @@ class TwoVersionsTest {
                 }
 
                 record Lane(int from) { static Lane of(int from) { return new Lane(from); } }
+                record Stop(int at) {}
+                static class OwnSet extends AbstractSet<Stop> {
+                    final Stop[] places = new Stop[8];
+                    OwnSet(Stop only) { places[only.hashCode() & 7] = only; }
+                    public boolean contains(Object stop) { return stop.equals(places[stop.hashCode() & 7]); }
+                    public Iterator<Stop> iterator() { return Arrays.stream(places).filter(Objects::nonNull).iterator(); }
+                    public int size() { return 1; }
+                }
                 enum Mode { AIR, RAIL, SEA }
                 @Shared static class Tables {
                     Object lanes = com.google.common.collect.Maps.toMap(
                             java.util.stream.IntStream.range(0, 20).mapToObj(Lane::of).toList(), Lane::from);
                     Object modes = com.google.common.collect.ImmutableSortedSet.copyOf(Mode.values());
+                    Object stops = new OwnSet(new Stop(1));
                     public synchronized String toString() { return ""; }
                 }
             }
@@ -141,22 +150,15 @@ class TwoVersionsTest {
 
     /** Shows tools/02. */
     @Test
-    void aLibrarysTableDoesNotLoseItsKeys() throws Exception {
-        assertThat(check(ADDED_COMPONENT, 1)).contains("does not find its key", "Lane");
-        assertThat(check(Map.of("AIR, RAIL, SEA", "SEA, RAIL, AIR"), 1)).contains("does not find its key", "Mode");
-        check(Map.of("Object modes", "int added; Object modes", "AIR, RAIL, SEA", "AIR, BARGE, RAIL, SEA"), 0);
-    }
-
-    @Test
-    @KnownBug("tools/02")
     void aLibrarysTableOpensAfterItsKeysHaveChanged() throws Exception {
         check(ADDED_COMPONENT, 0);
+        check(Map.of("Object modes", "int added; Object modes", "AIR, RAIL, SEA", "SEA, BARGE, RAIL, AIR"), 0);
     }
 
+    /** Shows tools/02. */
     @Test
-    @KnownBug("tools/02")
-    void anEditOfOnlyAKeysHashIsNoticed() throws Exception {
-        assertThat(check(Map.of("static Lane of", "public int hashCode() { return 7 * from + 3; } static Lane of"), 1))
-                .contains("does not find its key");
+    void aTableThatCannotBeMendedIsRefusedAfterAnEditOfOnlyItsKeysHash() throws Exception {
+        assertThat(check(Map.of("Stop(int at) {", "Stop(int at) { public int hashCode() { return 7 * at + 3; }"), 1))
+                .contains("does not find its key", "Stop");
     }
 }

@@ -12,24 +12,28 @@ import java.util.Objects;
 public final class CodeHashes {
     private static final WeakIdentityMap<Integer> APPLICATIONS = new WeakIdentityMap<>();
 
-    private record Hashes(int ofClass, int ofApplication) {}
-
-    private static final ClassValue<Hashes> HASHES = new ClassValue<>() {
+    private static final ClassValue<Integer> HASHES = new ClassValue<>() {
         @Override
-        protected Hashes computeValue(Class<?> type) {
+        protected Integer computeValue(Class<?> type) {
             if (Classes.isJdk(type)) {
-                return new Hashes(0, 0);
+                return 0;
             }
             if (type.isHidden() && type.getNestHost() != type) {
                 return get(type.getNestHost());
             }
             try (InputStream in = type.getResourceAsStream("/" + ClassFiles.internalName(type) + ".class")) {
-                int hash = (in == null ? 0 : Arrays.hashCode(in.readAllBytes()))
-                        + 31 * (type.getSuperclass() == null ? 0 : ofClass(type.getSuperclass()));
-                return new Hashes(hash, hash + Objects.requireNonNullElse(APPLICATIONS.get(type.getClassLoader()), 0));
+                return (in == null ? 0 : Arrays.hashCode(in.readAllBytes()))
+                        + 31 * (type.getSuperclass() == null ? 0 : get(type.getSuperclass()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+        }
+    };
+
+    private static final ClassValue<Integer> WITH_LOADER = new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+            return HASHES.get(type) + ofLoader(type);
         }
     };
 
@@ -40,13 +44,13 @@ public final class CodeHashes {
         APPLICATIONS.put(loader, digest.hashCode());
     }
 
-    /** Changes with any edit of the class or a superclass. A lambda has that of the class that it is in. */
-    public static int ofClass(Class<?> type) {
-        return HASHES.get(type).ofClass;
+    /** Changes with an edit of the class or a superclass, or of any class of a declared loader. A lambda has that of its class. */
+    public static int ofApplication(Class<?> type) {
+        return WITH_LOADER.get(type);
     }
 
-    /** As {@link #ofClass}, and also changes with an edit of any other class of a declared loader. */
-    public static int ofApplication(Class<?> type) {
-        return HASHES.get(type).ofApplication;
+    /** Changes with an edit of any class of the type's loader. Zero unless that is declared. */
+    public static int ofLoader(Class<?> type) {
+        return Classes.isJdk(type) ? 0 : Objects.requireNonNullElse(APPLICATIONS.get(type.getClassLoader()), 0);
     }
 }

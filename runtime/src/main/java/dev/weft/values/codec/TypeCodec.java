@@ -39,6 +39,9 @@ public abstract class TypeCodec {
     /** Needs {@link #resolve}. */
     public static final int RESOLVES = 64;
 
+    /** It is a set or a map that is copied as it lies, and so has the hashes and the order of the code that wrote it. */
+    public static final int TABLE = 128;
+
     private final TypeLayout layout;
     private final byte[] descriptor;
     private final boolean hasIdentity;

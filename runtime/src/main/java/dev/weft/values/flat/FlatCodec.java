@@ -80,9 +80,9 @@ public final class FlatCodec {
         return values;
     }
 
-    /** The first byte of the number of values; too many if the graph is of another version. */
+    /** The first byte of the number of values; too many if the graph is of an unknown version. */
     private static int readCount(In in) {
-        return in.u8() == Tag.VERSION ? in.u8() : Integer.MAX_VALUE;
+        return Tag.isKnownVersion(in.u8()) ? in.u8() : Integer.MAX_VALUE;
     }
 
     private static boolean isAtObject(In in) {

@@ -3,7 +3,10 @@ package dev.weft.values.format;
 /** The number that each value starts with. These are part of the stored format. */
 public final class Tag {
     /** The first byte of a graph. */
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
+
+    /** Its graphs are read alike. Stored hashes of constants cover this byte, so a graph that is only compared keeps it. */
+    public static final int FIRST_VERSION = 1;
 
     static final int NULL = 0;
     static final int FALSE = 1;
@@ -25,4 +28,8 @@ public final class Tag {
     public static final int LONG_STRING = 64;
 
     private Tag() {}
+
+    public static boolean isKnownVersion(int version) {
+        return version >= FIRST_VERSION && version <= VERSION;
+    }
 }

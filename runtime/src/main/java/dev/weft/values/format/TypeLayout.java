@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * @param base the JDK class that this one extends, if that has a codec of its own; then, if it has generic superclasses,
  *     {@code <} and a hash of their type arguments
  * @param fields in order of name, so that reordering them in the source changes nothing
+ * @param code for a set or map that lays out its keys itself, a hash of the application that did so; zero if that is not known
  */
-public record TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields) {
+public record TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields, int code) {
     /** How many words a lambda's origin had in 0.2.0. */
     public static final int FIRST_LAMBDA_WORDS = 12;
 
@@ -57,6 +58,10 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
         this(form, name, "", "", List.of());
     }
 
+    public TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields) {
+        this(form, name, origin, base, fields, 0);
+    }
+
     public static TypeLayout parse(byte[] bytes) {
         In in = new In(bytes);
         int ordinal = in.u8();
@@ -69,7 +74,7 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
             return new TypeLayout(form, name);
         }
         String origin = in.string();
-        String base = in.string();
+        String[] base = in.string().split("@", 2);
         List<FieldEntry> fields = new ArrayList<>();
         while (in.remaining() > 0) {
             String field = in.string();
@@ -77,13 +82,14 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
             Primitive primitive = Primitive.ofCode(code & ~CARRIED);
             fields.add(new FieldEntry(field, primitive, primitive == Primitive.NONE ? in.i32() : 0, code >= CARRIED));
         }
-        return new TypeLayout(form, name, origin, base, fields);
+        return new TypeLayout(
+                form, name, origin, base[0], fields, base.length == 1 ? 0 : Integer.parseUnsignedInt(base[1], 16));
     }
 
     public byte[] toBytes() {
         Out out = new Out().u8(form.ordinal()).string(name);
         if (form.hasFields()) {
-            out.string(origin).string(base);
+            out.string(origin).string(code == 0 ? base : base + "@" + Integer.toHexString(code));
         }
         for (FieldEntry field : fields) {
             out.string(field.name).u8(field.primitive.code | (field.carried ? CARRIED : 0));
@@ -109,7 +115,7 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
         return base.contains("<") && other.base.contains("<") && !base.equals(other.base);
     }
 
-    /** Without the type arguments, and the last words of a lambda's origin, which 0.2.0 did not write. */
+    /** Without the type arguments, the code and the last words of a lambda's origin, which 0.2.0 did not write. */
     public TypeLayout asFirstWritten() {
         String first = form == Form.LAMBDA
                 ? Stream.of(origin.split("\n", -1)).limit(FIRST_LAMBDA_WORDS).collect(Collectors.joining("\n"))
@@ -118,6 +124,6 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
     }
 
     public TypeLayout withFields(Collection<FieldEntry> entries) {
-        return new TypeLayout(form, name, origin, base, List.copyOf(entries));
+        return new TypeLayout(form, name, origin, base, List.copyOf(entries), code);
     }
 }

@@ -10,7 +10,6 @@ import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;
 import dev.weft.values.object.EvolvedCodec;
-import dev.weft.values.object.SavedData;
 import dev.weft.values.object.StaleTables;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CodecRegistry;
@@ -22,11 +21,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,8 +75,8 @@ final class GraphReader implements Settling.Graph {
     private @Nullable Object tried;
     private boolean hasAddedFields;
 
-    /** The classes that are not as they were written. Null while nothing in the graph may have {@link StaleTables}. */
-    private @Nullable Set<Class<?>> changed;
+    /** Null while the graph has neither a table that other code may have written, nor a class that has changed. */
+    private @Nullable StaleTables tables;
 
     private @Nullable Reuse reuse;
 
@@ -112,7 +109,7 @@ final class GraphReader implements Settling.Graph {
         unsettled = null;
         waiting = null;
         hasAddedFields = false;
-        changed = null;
+        tables = null;
         reading = Reading.CALL;
         carried = null;
         body = null;
@@ -132,38 +129,34 @@ final class GraphReader implements Settling.Graph {
         in = from;
         start = from.position();
         int version = in.u8();
-        if (version != Tag.VERSION) {
-            throw new RefusedError("cannot read a value in format " + version + ": this version of Weft knows format "
-                    + Tag.VERSION + ". Run the newer Weft that wrote it");
+        if (!Tag.isKnownVersion(version)) {
+            throw new RefusedError(
+                    "cannot read a value in format " + version + ": this version of Weft knows up to format "
+                            + Tag.VERSION + ". Run the newer Weft that wrote it");
         }
         @Nullable Object[] roots = parts(in.count());
         walk(root.begin(RootsCodec.INSTANCE, roots, roots));
         if (unsettled != null) {
             new Settling(this, unsettled, 0).run();
         }
-        if (changed != null && live == null && (reading == Reading.LOAD || reading == Reading.CALL)) {
-            checkTables(changed);
+        if (tables != null) {
+            mendAll(tables);
         }
         return roots;
     }
 
-    /** A lookup may leave a view or a hash in a saved field, so that is undone. */
-    private void checkTables(Set<Class<?>> classes) {
-        List<Object> tables = objects.stream()
-                .filter(value ->
-                        classes.isEmpty() ? StaleTables.mayKeepOrder(value) : StaleTables.isTable(value.getClass()))
-                .toList();
-        if (tables.isEmpty()) {
-            return;
-        }
-        SavedData saved = new SavedData(changeable(0));
-        for (Object table : tables) {
-            ValueException broken = StaleTables.maybeBroken(table, classes);
-            if (broken != null) {
-                throw refusal(broken, root);
+    /** A table that has been mended may hash otherwise than before, and be a key itself. */
+    private void mendAll(StaleTables doubtful) {
+        for (int round = 0; round < Settling.ROUNDS && doubtful.mend(); round++) {
+            hasAddedFields = true;
+            if (unsettled != null) {
+                new Settling(this, unsettled, 0).addKeysAgain();
             }
         }
-        saved.restore((_, _) -> false);
+        ValueException broken = doubtful.maybeRefusal();
+        if (broken != null) {
+            throw refusal(broken, root);
+        }
     }
 
     /** Reads into a scratch copy of a live body. Without {@code inUse}, what is read is only there to be looked at. */
@@ -188,7 +181,7 @@ final class GraphReader implements Settling.Graph {
         readState(from, blank, Reading.LOAD);
     }
 
-    /** Whether a field that the state lacked has been given its default. */
+    /** Whether a field that the state lacked has been given its default, or a table has been mended. */
     boolean hasAddedFields() {
         return hasAddedFields;
     }
@@ -313,15 +306,12 @@ final class GraphReader implements Settling.Graph {
         node.setNeedsInitialisers(reading != Reading.BARE
                 && (live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED)))));
         hasAddedFields |= !codec.addedFields().isEmpty();
-        if (codec instanceof EvolvedCodec || StaleTables.mayKeepOrder(value)) {
-            changed = changed == null ? new HashSet<>() : changed;
-            if (codec instanceof EvolvedCodec) {
-                changed.add(value.getClass());
-            }
+        if (codec.is(TypeCodec.TABLE) || codec instanceof EvolvedCodec) {
+            noteChanges(codec, type, value);
         }
         node.number = number;
         node.lowest = number;
-        if (!codec.is(TypeCodec.IMMUTABLE)) {
+        if (!codec.is(TypeCodec.IMMUTABLE) || codec.is(TypeCodec.TABLE)) {
             changeable.set(number);
             unresolved.set(number);
         }
@@ -332,6 +322,26 @@ final class GraphReader implements Settling.Graph {
         objects.add(node.value());
         parent.parts()[part] = node.value();
         return node;
+    }
+
+    /** A live body's state has been through this at its load, and was saved then if anything was mended. */
+    private void noteChanges(TypeCodec codec, TypeDescriptor type, Object value) {
+        int then = type.opaque().layout().code();
+        int now = codec.layout().code();
+        boolean isDoubtful = codec.is(TypeCodec.TABLE) && (then != now || now == 0);
+        if (live != null
+                || reading == Reading.TRIAL
+                || reading == Reading.BARE
+                || !(isDoubtful || codec instanceof EvolvedCodec)) {
+            return;
+        }
+        tables = tables == null ? new StaleTables(objects, (from, to) -> numbered(changeable, from, to)) : tables;
+        if (isDoubtful) {
+            tables.add(objects.size(), then != 0 && now != 0);
+        }
+        if (codec instanceof EvolvedCodec) {
+            tables.addChanged(value.getClass());
+        }
     }
 
     private @Nullable Object[] parts(int count) {
@@ -427,6 +437,11 @@ final class GraphReader implements Settling.Graph {
             found.add(objects.get(at));
         }
         return found;
+    }
+
+    @Override
+    public boolean mendTables(WalkNode holder) {
+        return tables != null && tables.mendEarly(holder.number, holder.end);
     }
 
     @Override

@@ -152,7 +152,7 @@ final class GraphWriter implements WriteContext {
     }
 
     private void writeRoots(String what) {
-        out.u8(Tag.VERSION).varint(top.parts().length);
+        out.u8(purpose == Purpose.COMPARISON ? Tag.FIRST_VERSION : Tag.VERSION).varint(top.parts().length);
         try {
             walk();
         } catch (ValueException e) {

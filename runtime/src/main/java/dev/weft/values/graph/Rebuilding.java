@@ -71,6 +71,11 @@ final class Rebuilding {
         return byStep.keySet().stream().anyMatch(Step::seesState);
     }
 
+    boolean seesState(WalkNode node) {
+        Due object = due.get(node);
+        return object != null && object.steps.stream().anyMatch(Step::seesState);
+    }
+
     boolean isAdded(Object value, Field field) {
         return added.getOrDefault(value, Set.of()).contains(field);
     }

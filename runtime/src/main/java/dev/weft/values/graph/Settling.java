@@ -2,6 +2,7 @@ package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.HashUse;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.ValueException;
@@ -23,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Does all that needs the application's code, for a graph or a closed part of one whose objects are all filled. First hash
  * collections get their keys, then {@link Rebuilding} runs initialisers and hooks, then keys and orders are checked, and last
- * objects are resolved. Used once.
+ * objects are resolved.
  */
 final class Settling {
-    private static final int ROUNDS = 8;
+    static final int ROUNDS = 8;
 
     /** What it needs of the reader. */
     interface Graph extends ReadContext {
@@ -37,6 +38,9 @@ final class Settling {
 
         /** The objects from that number on that can change, and belong to this graph alone. */
         List<Object> changeable(int first);
+
+        /** Makes the libraries' sets and maps among its parts find their keys. Returns whether any has been changed. */
+        boolean mendTables(WalkNode holder);
 
         RefusedError refusal(ValueException reason, WalkNode node);
     }
@@ -67,6 +71,12 @@ final class Settling {
         resolve();
     }
 
+    /** For after {@link #run}, if some keys have changed since. */
+    void addKeysAgain() {
+        keepAll(addKeys(nodes, nodes, true));
+        nodes.forEach(Settling::reorder);
+    }
+
     /** Returns the collections that must be settled once more. */
     private Set<WalkNode> rebuild(Rebuilding rebuilding, boolean entangled) {
         Set<WalkNode> again = withKeysAmong(rebuilding.values());
@@ -85,6 +95,7 @@ final class Settling {
                 node.codec().keepAll(node, true);
             }
             moved |= saved != null && reorder(node);
+            moved |= saved != null && rebuilding.seesState(node) && graph.mendTables(node);
             rebuilding.complete(node);
         }
         rebuilding.validate();
@@ -115,6 +126,11 @@ final class Settling {
      * may hash a collection that comes later: then those that went wrong are settled again.
      */
     private static Map<WalkNode, ValueException> addKeys(
+            Collection<WalkNode> first, List<WalkNode> all, boolean thorough) {
+        return KeyUse.SEARCH.during(() -> addKeysInRounds(first, all, thorough));
+    }
+
+    private static Map<WalkNode, ValueException> addKeysInRounds(
             Collection<WalkNode> first, List<WalkNode> all, boolean thorough) {
         Collection<WalkNode> due = first;
         for (int round = 1; ; round++) {

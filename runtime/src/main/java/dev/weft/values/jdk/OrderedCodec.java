@@ -3,6 +3,7 @@ package dev.weft.values.jdk;
 import dev.weft.Shared;
 import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.reflect.Classes;
@@ -21,7 +22,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -78,28 +78,23 @@ public class OrderedCodec extends CollectionCodec {
         return key != null && key.getClass().isAnnotationPresent(Shared.class);
     }
 
-    /**
-     * Zero if there is nothing to compare, or no code of the application's in sight. To compare a shared object may be to load
-     * it, and with it all that its own collections compare, so for those only the nearest classes count.
-     */
+    /** Zero if there is nothing to compare, or no code of the application's in sight. */
     private int hashOfOrder(@Nullable Object[] parts) {
         if (parts.length <= offset() + 1) {
             return 0;
         }
-        ToIntFunction<Class<?>> hash = beginsWithShared(parts) ? CodeHashes::ofClass : CodeHashes::ofApplication;
-        return hashOfCode(parts[offset()], hash, 1)
-                + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], hash, MOST_WRAPPERS));
+        return hashOfCode(parts[offset()], 1) + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], MOST_WRAPPERS));
     }
 
     /** The JDK's comparators wrap the application's functions. */
-    private static int hashOfCode(@Nullable Object value, ToIntFunction<Class<?>> ofType, int depth) {
+    private static int hashOfCode(@Nullable Object value, int depth) {
         if (value == null || depth == 0) {
             return 0;
         }
-        int hash = ofType.applyAsInt(value.getClass());
+        int hash = CodeHashes.ofApplication(value.getClass());
         if (value instanceof Comparator && Classes.isJdk(value.getClass())) {
             for (Field field : Fields.of(value.getClass())) {
-                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), ofType, depth - 1);
+                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), depth - 1);
             }
         }
         return hash;
@@ -129,9 +124,13 @@ public class OrderedCodec extends CollectionCodec {
 
     @Override
     public boolean reorder(GraphNode node) {
-        @Nullable Object[] parts = node.parts();
+        @Nullable Object[] saved = node.parts();
+        @Nullable Object[] parts = saved;
         try {
-            parts = !hasSameOrder(node) && isOutOfOrder(node.value(), parts) ? sorted(node.value(), parts) : parts;
+            if (!hasSameOrder(node)) {
+                parts = KeyUse.ORDER.during(
+                        () -> isOutOfOrder(node.value(), saved) ? sorted(node.value(), saved) : saved);
+            }
         } catch (RuntimeException _) {
             // Keys that cannot be compared stay where they were, as they do in one process.
         }

@@ -62,7 +62,7 @@ public final class EvolvedCodec extends TypeCodec {
     private EvolvedCodec(TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written) {
         super(
                 today.layout().withFields(written.values()),
-                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES));
+                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE));
         this.today = today;
         this.saved = savedLayout.fields();
         this.hasOtherTypeArguments = savedLayout.hasOtherTypeArguments(today.layout());

@@ -1,5 +1,6 @@
 package dev.weft.values.object;
 
+import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
@@ -131,9 +132,13 @@ public final class ObjectCodec extends TypeCodec {
         }
         String baseName =
                 TypeLayout.baseOf(base == null ? "" : base.codec.layout().name(), ResolvedType.superclassesOf(type));
+        // Saved states have hashes of the sentinels' layouts.
+        int code = isTable(type, base, naming.form()) && !mayBeSentinel(type, slots.values())
+                ? CodeHashes.ofLoader(type)
+                : 0;
         return new ObjectCodec(
                 type,
-                new TypeLayout(naming.form(), naming.name(), naming.origin(), baseName, entries),
+                new TypeLayout(naming.form(), naming.name(), naming.origin(), baseName, entries, code),
                 slots,
                 base,
                 new TransientFields(type, dropped, naming.form() == TypeLayout.Form.BODY));
@@ -161,8 +166,13 @@ public final class ObjectCodec extends TypeCodec {
                 | (refillable ? REFILLABLE : 0)
                 | (hooked ? HOOKED : 0)
                 | (resolves ? RESOLVES : 0)
+                | (isTable(type, base, form) ? TABLE : 0)
                 | (transients.steps().isEmpty() ? 0 : REBUILDS)
                 | (base == null ? 0 : base.codec.traitsAmong(SETTLES | ORDERED));
+    }
+
+    private static boolean isTable(Class<?> type, @Nullable JdkSuperclass base, TypeLayout.Form form) {
+        return base == null && form == TypeLayout.Form.OBJECT && KeyTable.maybeOf(type) != null;
     }
 
     /** Whether objects of this class cannot change, and have nothing but their identity to be told apart by. */

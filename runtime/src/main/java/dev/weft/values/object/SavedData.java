@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What some objects that have just been read have in their saved fields, down to the nodes and arrays inside the JDK's
  * collections. It is noted before the application's code runs on them and put back afterwards, so that no load changes what
- * was saved. Used once.
+ * was saved.
  */
 public final class SavedData {
     private static final Set<String> INSIDES =

@@ -211,17 +211,22 @@ public final class SerialHooks {
 
     /** Whether it is an empty collection that Java's serialisation gives back as itself, as Guava's immutable ones. */
     public static boolean isEmptySingleton(Object value) {
+        return maybeInherited(value.getClass(), "writeReplace") != null
+                && (value instanceof Map<?, ?> map
+                        ? map.isEmpty()
+                        : value instanceof Collection<?> all && all.isEmpty())
+                && maybeRemade(value) == value;
+    }
+
+    /** What the value's stand-in makes of its contents, as Guava's builds a collection anew. Null if it has none. */
+    static @Nullable Object maybeRemade(Object value) {
         MethodHandle replace = maybeInherited(value.getClass(), "writeReplace");
         try {
-            return replace != null
-                    && (value instanceof Map<?, ?> map
-                            ? map.isEmpty()
-                            : value instanceof Collection<?> all && all.isEmpty())
-                    && resolveOnce(value, replace) == value;
+            return replace == null ? null : resolveOnce(value, replace);
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
-            return false;
+            return null;
         }
     }
 

@@ -1,75 +1,136 @@
 package dev.weft.values.object;
 
+import dev.weft.values.codec.KeyUse;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
-import java.lang.reflect.Modifier;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A library's own set or map is copied as it lies, with the hashes and the order of the classes that saved it. This finds one that
- * a change of its keys' classes has broken. A key that was lost under the same classes is no reason to refuse anything.
+ * A library's own set or map is copied as it lies, with the hashes and the order of the code that wrote it. These are the ones in
+ * a graph that other code may have written. One that misses a key is mended, or else refused. But a key that may have been lost
+ * under the same classes is no reason to refuse anything.
  */
 public final class StaleTables {
-    private static final ClassValue<Boolean> KEEPS_ORDER = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return isTable(type)
-                    && SerialHooks.writesItself(type)
-                    && Fields.of(type).stream()
-                            .anyMatch(field -> !Classes.isJdk(field.getDeclaringClass())
-                                    && (field.getType().isArray() || List.class.isAssignableFrom(field.getType())));
-        }
-    };
+    private final List<Object> objects;
+    private final BiFunction<Integer, Integer, List<Object>> changeable;
 
-    private StaleTables() {}
+    // By their numbers in the graph
+    private final BitSet tables = new BitSet();
+    private final BitSet notYetTried = new BitSet();
+    private final BitSet ofOtherCode = new BitSet();
 
-    /** Whether it is a set or a map, and does not leave its keys to the JDK. */
-    public static boolean isTable(Class<?> type) {
-        return !Classes.isJdk(type) && Classes.isAny(type, Map.class, Set.class) && !ContentsCheck.isShared(type);
+    /** The classes whose fields are not as they were written. */
+    private final Set<Class<?>> changed = new HashSet<>();
+
+    private @Nullable ValueException refusal;
+
+    /**
+     * @param objects the graph's, by number
+     * @param changeable gives those in a range of numbers that are tables or can change
+     */
+    public StaleTables(List<Object> objects, BiFunction<Integer, Integer, List<Object>> changeable) {
+        this.objects = objects;
+        this.changeable = changeable;
     }
 
-    /** Whether its order may be that of an enum's constants, which no saved layout has. */
-    public static boolean mayKeepOrder(Object value) {
-        return value instanceof SortedSet && KEEPS_ORDER.get(value.getClass());
+    /** {@code isOfOtherCode} is false if that is not known. */
+    public void add(int number, boolean isOfOtherCode) {
+        tables.set(number);
+        notYetTried.set(number);
+        ofOtherCode.set(number, isOfOtherCode);
     }
 
-    /** Null if the table finds each key that depends on one of the changed classes, or on the order of an enum. */
-    public static @Nullable ValueException maybeBroken(Object table, Set<Class<?>> changed) {
-        try {
-            boolean byOrdinal = mayKeepOrder(table) && hasFixedOrder((SortedSet<?>) table);
-            Collection<?> keys = table instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) table;
-            for (Object key : keys) {
-                if (((byOrdinal && key instanceof Enum) || dependsOn(key, changed, StoredHashCheck.DEPTH))
-                        && !keys.contains(key)) {
-                    return new ValueException("a " + table.getClass().getName() + " does not find its key, a "
-                            + key.getClass().getName()
-                            + ", since that hashes or sorts otherwise than when it was saved. Put the"
-                            + " class back as it was, and first move the keys to one of the JDK's collections");
-                }
+    public void addChanged(Class<?> type) {
+        changed.add(type);
+    }
+
+    /** For code that is about to use the objects in that range. Each table is tried once. Returns whether any has been changed. */
+    public boolean mendEarly(int from, int to) {
+        List<Integer> due = among(notYetTried, from, to);
+        notYetTried.clear(from, to);
+        return KeyUse.SEARCH.during(() -> mend(due, from, to));
+    }
+
+    /** For the finished graph. Returns whether any table has been changed. */
+    public boolean mend() {
+        return KeyUse.SEARCH.during(() -> mend(among(tables, 0, objects.size()), 0, objects.size()));
+    }
+
+    /** Why the graph must be refused, as the last {@link #mend} found it. */
+    public @Nullable ValueException maybeRefusal() {
+        return refusal;
+    }
+
+    /** A table may have been resolved to an object that is none. */
+    private List<Integer> among(BitSet numbers, int from, int to) {
+        List<Integer> found = new ArrayList<>();
+        for (int at = numbers.nextSetBit(from); at >= 0 && at < to; at = numbers.nextSetBit(at + 1)) {
+            if (KeyTable.maybeOf(objects.get(at).getClass()) != null) {
+                found.add(at);
             }
-        } catch (RuntimeException _) {
-            // A collection need not let itself be listed or searched.
+        }
+        return found;
+    }
+
+    /** A lookup may leave a view or a hash in a saved field, so that is undone. */
+    private boolean mend(List<Integer> numbers, int from, int to) {
+        refusal = null;
+        if (numbers.isEmpty()) {
+            return false;
+        }
+        SavedData before = new SavedData(changeable.apply(from, to));
+        List<Object> stale = new ArrayList<>();
+        for (int number : numbers) {
+            Object table = objects.get(number);
+            if (TableRepair.isStale(table)) {
+                stale.add(table);
+                refusal = refusal != null ? refusal : maybeBroken(table, ofOtherCode.get(number));
+            }
+        }
+        before.restore((_, _) -> false);
+        return !stale.isEmpty() && new TableRepair(stale, before).run();
+    }
+
+    /** Null unless an edit is to blame for a key that it misses. */
+    private @Nullable ValueException maybeBroken(Object table, boolean isOfOtherCode) {
+        KeyTable kind = KeyTable.of(table);
+        for (Object key : laysOutKeys(table) ? kind.missed(table) : List.of()) {
+            boolean mayBeEdited =
+                    kind.isSorted() || dependsOn(key, type -> !Classes.isJdk(type), StoredHashCheck.DEPTH);
+            if (key != null
+                    && ((isOfOtherCode && mayBeEdited)
+                            || (key instanceof Enum && kind.hasFixedOrder(table))
+                            || dependsOn(key, changed::contains, StoredHashCheck.DEPTH))) {
+                return new ValueException("a " + table.getClass().getName() + " does not find its key, a "
+                        + key.getClass().getName()
+                        + ", since that hashes or sorts otherwise than when it was saved. Put the"
+                        + " class back as it was, and first move the keys to one of the JDK's collections");
+            }
         }
         return null;
     }
 
-    private static boolean hasFixedOrder(SortedSet<?> set) {
-        return set.comparator() == null
-                || Fields.of(set.comparator().getClass()).stream()
-                        .allMatch(field -> Modifier.isTransient(field.getModifiers()));
+    /** One that leaves its keys to the JDK's sets and maps has reasons of its own to miss one, such as that it has expired. */
+    private static boolean laysOutKeys(Object table) {
+        return Fields.of(table.getClass()).stream()
+                .filter(field -> !field.getType().isPrimitive() && !Classes.isJdk(field.getDeclaringClass()))
+                .map(field -> Fields.read(field, table))
+                .anyMatch(part -> part != null
+                        && (part instanceof Object[] || part instanceof List || !Classes.isJdk(part.getClass())));
     }
 
-    private static boolean dependsOn(@Nullable Object key, Set<Class<?>> changed, int depth) {
+    private static boolean dependsOn(@Nullable Object key, Predicate<Class<?>> classes, int depth) {
         return key != null
                 && depth > 0
-                && !changed.isEmpty()
-                && (changed.contains(key.getClass())
-                        || StoredHashCheck.partsOf(key).stream().anyMatch(part -> dependsOn(part, changed, depth - 1)));
+                && (classes.test(key.getClass())
+                        || StoredHashCheck.partsOf(key).stream().anyMatch(part -> dependsOn(part, classes, depth - 1)));
     }
 }

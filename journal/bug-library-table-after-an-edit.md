@@ -1,0 +1,21 @@
+# A library's table lost its keys after an edit of hashCode or compareTo
+
+Find `tools/02`, by a model's test.
+
+**How it showed.** After an edit of only `Lane.hashCode`, an `ImmutableMap` missed its keys, with no error. After a change of the key's fields the state was refused.
+
+**Cause.** Such tables are copied as they lie. Only a changed layout made a load look at them, and it could only refuse.
+
+**Fix.** A table's layout has a hash of the whole application. Where that differs or is missing, each key is looked up; nothing is guessed from bytecode. A table that misses one is laid out anew in
+place, so that its holders and views stay right. An immutable one gets the fields of the twin that its `writeReplace` and `readResolve` build. A changeable one with serialisation hooks is cleared and
+filled. The result is checked against the entries from before, and undone if any is lost. The load saves the mended state, so an undoing never sees the old one. What cannot be mended is refused.
+
+**Tests.** `LibraryTablesTest`, `ReloadingTest.aLibrarysTablesFindTheirKeysAfterAnEditOfOnlyTheirHashOrOrder`, and two in `TwoVersionsTest`.
+
+**Cost.** Up to nine bytes in a table's layout. A lookup for each key in each load after an upgrade, until the object is saved, and in calls to or from an embedded client.
+
+**Traps.** Mending the set inside an `ImmutableSortedMap` first would give its keys other values, so maps come first. A bimap found all its keys and none of its values: my first version missed that. A
+small `ImmutableSet` finds its keys by luck, and keeps the old sum of their hashes. An inner set of a `LinkedHashMultimap` is not refilled, since that would change the order of all entries.
+
+**Open.** A table with none of a set's or a map's methods cannot be asked. One that cannot be mended, and was saved with no hash, is refused only if a key's layout has changed. Otherwise a key that had
+been changed in place, under the same classes, would keep released data from opening. An object that has stored its own hash code keeps it.

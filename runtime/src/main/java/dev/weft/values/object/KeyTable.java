@@ -1,0 +1,163 @@
+package dev.weft.values.object;
+
+import dev.weft.values.codec.KeyFaults;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.JdkAccess;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to list and search the keys of a set or a map that is not the JDK's. It goes by the names of the methods, since those of
+ * Vavr and Scala have none of the JDK's interfaces.
+ */
+final class KeyTable {
+    private static final ClassValue<Optional<KeyTable>> TABLES = new ClassValue<>() {
+        @Override
+        protected Optional<KeyTable> computeValue(Class<?> type) {
+            return Optional.ofNullable(Classes.isJdk(type) || ContentsCheck.isShared(type) ? null : analyse(type));
+        }
+    };
+
+    /** Null for a set, which lists its keys itself. */
+    private final @Nullable MethodHandle keySet;
+
+    private final MethodHandle contains;
+    private final @Nullable MethodHandle comparator;
+
+    /** Null but for a map that can also be searched by its values. */
+    private final @Nullable MethodHandle inverse;
+
+    private KeyTable(Class<?> type, @Nullable MethodHandle keySet, MethodHandle contains) {
+        this.keySet = keySet;
+        this.contains = contains;
+        this.comparator = maybeMethod(type, "comparator");
+        this.inverse = Map.class.isAssignableFrom(type) ? maybeMethod(type, "inverse") : null;
+    }
+
+    static @Nullable KeyTable maybeOf(Class<?> type) {
+        return TABLES.get(type).orElse(null);
+    }
+
+    static KeyTable of(Object table) {
+        return TABLES.get(table.getClass()).orElseThrow();
+    }
+
+    private static @Nullable KeyTable analyse(Class<?> type) {
+        MethodHandle contains = maybeMethod(type, "contains", Object.class);
+        if (contains != null && hasInterface(type, "Set")) {
+            return new KeyTable(type, null, contains);
+        }
+        MethodHandle elementSet = maybeMethod(type, "elementSet");
+        if (contains != null && elementSet != null) {
+            return new KeyTable(type, elementSet, contains);
+        }
+        MethodHandle keySet = maybeMethod(type, "keySet");
+        MethodHandle containsKey = maybeMethod(type, "containsKey", Object.class);
+        containsKey = containsKey == null && hasInterface(type, "Map") ? contains : containsKey;
+        return keySet == null || containsKey == null ? null : new KeyTable(type, keySet, containsKey);
+    }
+
+    private static boolean hasInterface(@Nullable Class<?> type, String name) {
+        return type != null
+                && ((type.isInterface() && type.getName().endsWith("." + name))
+                        || hasInterface(type.getSuperclass(), name)
+                        || Arrays.stream(type.getInterfaces()).anyMatch(parent -> hasInterface(parent, name)));
+    }
+
+    private static @Nullable MethodHandle maybeMethod(Class<?> type, String name, Class<?>... parameters) {
+        try {
+            Method method = type.getMethod(name, parameters);
+            return Modifier.isStatic(method.getModifiers()) ? null : JdkAccess.LOOKUP.unreflect(method);
+        } catch (NoSuchMethodException | IllegalAccessException | NoClassDefFoundError _) {
+            return null;
+        }
+    }
+
+    boolean isSet() {
+        return keySet == null;
+    }
+
+    boolean isSorted() {
+        return comparator != null;
+    }
+
+    /** Whether it is sorted by code alone, with no saved data to consult. */
+    boolean hasFixedOrder(Object table) {
+        Object order = comparator == null ? null : call(comparator, table);
+        return comparator != null
+                && (order == null
+                        || Fields.of(order.getClass()).stream()
+                                .allMatch(field -> Modifier.isTransient(field.getModifiers())));
+    }
+
+    List<@Nullable Object> keys(Object table) {
+        Object set = keySet == null ? table : Objects.requireNonNull(call(keySet, table));
+        List<@Nullable Object> keys = new ArrayList<>();
+        if (set instanceof Iterable<?> iterable) {
+            iterable.iterator().forEachRemaining(keys::add);
+            return keys;
+        }
+        Object cursor = Objects.requireNonNull(call(maybeMethod(set.getClass(), "iterator"), set));
+        MethodHandle hasNext = maybeMethod(cursor.getClass(), "hasNext");
+        MethodHandle next = maybeMethod(cursor.getClass(), "next");
+        while (call(hasNext, cursor) instanceof Boolean more && more) {
+            keys.add(call(next, cursor));
+        }
+        return keys;
+    }
+
+    /** The keys that the table has, and does not find. None if it does not let itself be listed or searched. */
+    List<@Nullable Object> missed(Object table) {
+        try {
+            List<@Nullable Object> keys = keys(table);
+            keys.removeIf(key ->
+                    !(call(contains, table, key) instanceof Boolean found) || found || !tiesWithItself(table, key));
+            if (inverse != null && call(inverse, table) instanceof Map<?, ?> byValue) {
+                byValue.keySet().stream()
+                        .filter(value -> !byValue.containsKey(value))
+                        .forEach(keys::add);
+            }
+            return keys;
+        } catch (RuntimeException | StackOverflowError e) {
+            KeyFaults.requireOwn(e);
+            return List.of();
+        }
+    }
+
+    /** An order that never answers 0, so as to keep ties, finds no key under any code. */
+    @SuppressWarnings({"unchecked", "SelfComparison"})
+    private boolean tiesWithItself(Object table, @Nullable Object key) {
+        if (comparator != null && call(comparator, table) instanceof Comparator<?> order) {
+            return ((Comparator<@Nullable Object>) order).compare(key, key) == 0;
+        }
+        return comparator == null
+                || !(key instanceof Comparable<?> natural)
+                || ((Comparable<Object>) natural).compareTo(key) == 0;
+    }
+
+    private static @Nullable Object call(@Nullable MethodHandle method, Object target) {
+        try {
+            return Objects.requireNonNull(method).invoke(target);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    private static @Nullable Object call(MethodHandle method, Object target, @Nullable Object key) {
+        try {
+            return method.invoke(target, key);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+}

@@ -16,6 +16,8 @@ import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.TreeMultiset;
+import dev.weft.RefusedError;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
@@ -190,6 +192,18 @@ class LibraryTablesTest {
     void anInitialiserFindsTheKeys() {
         assertThat(afterTheEdit(Priced::new))
                 .allMatch(copy -> copy.found == 20 && copy.prices.containsKey(new Lane(3)));
+    }
+
+    /** No loader is declared here, so the state has no hash of the application, as one of 0.3.0 has none. */
+    @Test
+    @KnownBug("tools/02")
+    void aTableThatCannotBeMendedFindsItsKeysOrIsRefused() {
+        try {
+            assertThat(afterTheEdit(() -> io.vavr.collection.HashSet.ofAll(lanes(20))))
+                    .allMatch(copy -> copy.containsAll(lanes(20)));
+        } catch (RefusedError e) {
+            assertThat(e).hasMessageContaining("does not find its key");
+        }
     }
 
     @Test

@@ -9,6 +9,11 @@
   <artifactId>weft-console</artifactId>
   <description>Looks into a running cluster, and serves its HTTP API, metrics and web page. Nodes load none of it.</description>
 
+  <properties>
+    <!-- Jackson reads a class otherwise if it knows the names of its parameters, and the tests must show that. -->
+    <maven.compiler.parameters>true</maven.compiler.parameters>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>

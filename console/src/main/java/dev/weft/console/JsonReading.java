@@ -43,6 +43,7 @@ import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.deser.std.FromStringDeserializer;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.NopAnnotationIntrospector;
 import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.type.CollectionType;
@@ -152,13 +153,14 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
         return date;
     }
 
-    /** Jackson would make zero of a primitive that a record's JSON lacks. */
+    /** Jackson would make zero of a primitive that a constructor needs and the JSON lacks. */
     static final class RequiredPrimitives extends NopAnnotationIntrospector {
         private static final long serialVersionUID = 1;
 
         @Override
         public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-            return (member.getDeclaringClass().isRecord() && member.getRawType().isPrimitive()) ? true : null;
+            boolean isParameter = member.getDeclaringClass().isRecord() || member instanceof AnnotatedParameter;
+            return (isParameter && member.getRawType().isPrimitive()) ? true : null;
         }
     }
 

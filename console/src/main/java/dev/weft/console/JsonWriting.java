@@ -2,13 +2,19 @@ package dev.weft.console;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.Fields;
 import java.io.File;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.time.Month;
 import java.time.Year;
+import java.util.Collection;
 import java.util.Date;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JavaType;
@@ -49,7 +55,36 @@ final class JsonWriting extends ValueSerializerModifier {
         boolean byFields = usual instanceof BeanSerializerBase
                 || usual instanceof UnknownSerializer
                 || usual instanceof ToEmptyObjectSerializer;
-        return byFields && AppJson.hidesItsFields(type) ? new Refusal() : usual;
+        boolean losesData =
+                byFields ? AppJson.hidesItsFields(type) || keepsDataInTransients(type) : addsFieldsToACollection(type);
+        return losesData ? new Refusal() : usual;
+    }
+
+    /** Jackson leaves transient fields out. */
+    private static boolean keepsDataInTransients(Class<?> type) {
+        return Reachable.savesTransients(type) && ownFields(type).anyMatch(JsonWriting::isTransient);
+    }
+
+    /** The JDK's class has the elements, so a subclass's fields hold something else, which Jackson leaves out. */
+    private static boolean addsFieldsToACollection(Class<?> type) {
+        Class<?> base = type;
+        while (!base.getModule().isNamed() && base.getSuperclass() != null) {
+            base = base.getSuperclass();
+        }
+        return (Collection.class.isAssignableFrom(base) || Map.class.isAssignableFrom(base))
+                && !Modifier.isAbstract(base.getModifiers())
+                && !ownFields(type).allMatch(JsonWriting::isTransient);
+    }
+
+    /** The instance fields that the application and its libraries have declared. */
+    private static Stream<Field> ownFields(Class<?> type) {
+        return Fields.of(type).stream()
+                .filter(field -> !field.isSynthetic()
+                        && !field.getDeclaringClass().getModule().isNamed());
+    }
+
+    private static boolean isTransient(Field field) {
+        return Modifier.isTransient(field.getModifiers());
     }
 
     @Override

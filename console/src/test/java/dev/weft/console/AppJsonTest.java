@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -367,6 +370,69 @@ class AppJsonTest {
                     .as(result.getClass().getName())
                     .startsWith("{\"state\":\"succeeded\",\"resultError\":");
         }
+    }
+
+    static class Line {
+        int quantity = 1;
+        long cents;
+
+        Line() {}
+
+        public Line(int quantity, long cents) {
+            this.quantity = quantity;
+            this.cents = cents + 99;
+        }
+    }
+
+    static class Span {
+        final int from;
+        final int to;
+
+        public Span(int from, int to) {
+            this.from = from;
+            this.to = to;
+        }
+    }
+
+    /** Shows connect3/04. This module is compiled with the names of parameters, as Spring Boot's projects are. */
+    @Test
+    void anArgumentIsMadeByItsNoArgumentConstructor() {
+        Line line = (Line) AppJson.read("{\"cents\":250}", AppJson.MAPPER.constructType(Line.class));
+        assertThat(List.of(line.quantity, line.cents)).containsExactly(1, 250L);
+    }
+
+    /** Shows connect3/04. */
+    @Test
+    void aConstructorsPrimitiveIsNotMadeUp() {
+        assertThatThrownBy(() -> AppJson.read("{\"from\":2}", AppJson.MAPPER.constructType(Span.class)))
+                .hasMessageContaining("'to'");
+    }
+
+    /** It keeps its data as a library's multimap does. */
+    static class Bag implements Serializable {
+        private static final long serialVersionUID = 1;
+        private final transient List<String> items = List.of("S-17");
+
+        private void writeObject(ObjectOutputStream out) throws IOException {
+            out.writeObject(items);
+        }
+    }
+
+    static class Page extends ArrayList<String> {
+        private static final long serialVersionUID = 1;
+        int total = 4711;
+    }
+
+    static class Names extends ArrayList<String> {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** Shows connect3/05. */
+    @Test
+    void aResultWhoseDataJacksonWouldLeaveOutIsRefused() {
+        assertThat(Outcomes.returned(new Bag())).contains("resultError");
+        assertThat(Outcomes.returned(new Page())).contains("resultError");
+        assertThat(Outcomes.returned(new Names())).contains("\"result\":[]");
     }
 
     /** Shows clients/05, which is review/04. */

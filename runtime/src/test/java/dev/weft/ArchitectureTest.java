@@ -74,7 +74,7 @@ class ArchitectureTest {
                 .map(field -> field.getOwner().getSimpleName() + "." + field.getName());
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
                 Frame.running Frame.written Frame.reached Frame.filled Frame.glanced Frame.read Frame.hasRead
-                Frame.hasReadAField Frame.keepsPart WriteBarrier.armed
+                Frame.hasReadAField Frame.keepsPart Frame.walked WriteBarrier.armed
                 """));
     }
 

@@ -28,12 +28,16 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         DISK_STALLED,
         /** From the giver: the new primary has not taken over in time. */
         HAND_OVER_STUCK,
-        /** It has the only copy, and has saved up to the stamp. */
+        /** It has the only copy, and has stored it up to the stamp. Its saves wait for the map to say so. */
         REACHED,
         /** From a node that is no voter, while the shard is recovering: it has a copy with that stamp. */
         SPARE_COPY,
         /** From any node, about no shard: the stamp stands for its {@link Node.Condition}. */
         CONDITION;
+
+        private boolean isUrgent() {
+            return this == BETTER_COPY || this == DISK_STALLED || this == HAND_OVER_STUCK || this == REACHED;
+        }
 
         private boolean hasStamp() {
             return compareTo(REACHED) >= 0;
@@ -52,8 +56,7 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
     public static boolean anyIsUrgent(byte[] message) {
         try {
             for (In in = new In(message); in.remaining() > 0; ) {
-                Kind kind = read(in).kind;
-                if (kind == Kind.BETTER_COPY || kind == Kind.DISK_STALLED || kind == Kind.HAND_OVER_STUCK) {
+                if (read(in).kind.isUrgent()) {
                     return true;
                 }
             }

@@ -76,8 +76,8 @@ final class Leader implements Flusher.Copies {
 
     private boolean targetIsApart;
 
-    /** The entry for which {@link Kind#REACHED} was last reported. */
-    private @Nullable Entry reachedFor;
+    /** The highest stamp reported as {@link Kind#REACHED} for the present revision. */
+    private long toldReached;
 
     private boolean stable;
     private byte @Nullable [] note;
@@ -90,7 +90,7 @@ final class Leader implements Flusher.Copies {
     /** Every copy is flushed until this one and the first backup both have that stamp on disk. */
     private long hedgedAt;
 
-    /** Never falls. From the term's start on, it is on the disks of a quorum. */
+    /** Never falls. From the term's start on, it is on the disks of a quorum, and if that is one disk, the map knows of it. */
     private long saved;
 
     /**
@@ -161,6 +161,7 @@ final class Leader implements Flusher.Copies {
         paceNanos = balancing ? Math.min(LONGEST_PACE_NANOS, otherNodes * PACE_PER_NODE_NANOS) : 0;
         if (revised) {
             reported = false;
+            toldReached = 0;
             moveFloor = NOT_YET;
             moveProgressNanos = site.loop.nanoTime();
         }
@@ -382,7 +383,7 @@ final class Leader implements Flusher.Copies {
 
     /** Some copy has more on disk, or the view has changed. */
     void advance() {
-        long reached = savable();
+        long reached = witnessed(savable());
         boolean rose = reached > saved && Stamp.term(reached) == term;
         if (rose) {
             saved = reached;
@@ -400,14 +401,21 @@ final class Leader implements Flusher.Copies {
         if (!reported) {
             reportNews();
         }
-        if (isOnlyWitness()) {
-            site.tickSoon();
-        }
     }
 
-    /** With no other copy, only the controllers could tell later that this one's disk has gone back. */
-    private boolean isOnlyWitness() {
-        return entry.voters().size() == 1 && saved > entry.floor();
+    /**
+     * With no other copy, only the controllers could tell later that this one's disk has gone back. So they are told of
+     * what it has stored, and only what they have heard is saved.
+     */
+    private long witnessed(long stored) {
+        if (entry.voters().size() > 1 || stored <= entry.floor()) {
+            return stored;
+        }
+        if (stored > toldReached && Stamp.term(stored) == term) {
+            toldReached = stored;
+            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, stored));
+        }
+        return entry.floor();
     }
 
     private long savable() {
@@ -511,10 +519,6 @@ final class Leader implements Flusher.Copies {
         feeds.forEach(Feed::tick);
         if (!serving() || !entry.serving() || reported) {
             return;
-        }
-        if (isOnlyWitness() && entry != reachedFor) {
-            reachedFor = entry;
-            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, saved));
         }
         if (site.store.full()) {
             // A primary must apply every write, so only as a backup can it stop filling its memory.

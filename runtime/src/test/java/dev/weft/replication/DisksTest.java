@@ -198,6 +198,22 @@ class DisksTest {
                 .isFalse();
     }
 
+    /** Shows lone-disk. */
+    @Test
+    void aLoneNodeDoesNotServeADiskThatLacksOnlyItsLastSave() {
+        start(1, 1, 1);
+        cluster.writing = false;
+        cluster.time.run(1_000 * MILLI);
+        FakeNode node = cluster.primary(0);
+        MemoryDisk old = node.disk.copy();
+        node.run(() -> cluster.ledgers.getFirst().write(node, Ref.of("T", "last"), new byte[1]));
+        cluster.await("saving", () -> cluster.allSaved(0));
+        cluster.crash(0, 0);
+        cluster.restart(0, old);
+        assertThat(cluster.time.runUntil(() -> cluster.served(0), 10_000 * MILLI))
+                .isFalse();
+    }
+
     /** Shows recheck/11. */
     @Test
     void aNodeMayHoldWhatItHeldAtItsStart() {

@@ -11,9 +11,9 @@ import dev.weft.local.Role;
 import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,32 +46,44 @@ class LostDisksTest {
         }
     }
 
+    /** Shows lone-disk. */
     @Test
-    @KnownBug("lone-disk")
     void aLoneNodeRefusesADiskThatLacksItsLastWrite(@TempDir Path folder) throws Exception {
         try (TestCluster cluster = TestCluster.start("lone-disk", 1)) {
             LocalCluster local = cluster.local();
             Path data = local.process("node-1").dataDir();
             Command client = cluster.run(LastWrite.class);
             client.awaitLine("first");
-            Thread.sleep(Duration.ofSeconds(1));
+            local.pause("node-1");
             Folders.copy(data, folder.resolve("old"));
-            // In place of a crash within the tenth of a second in which the controllers hear of a save.
-            List<LocalProcess> controllers = local.processes().stream()
-                    .filter(process -> process.role() == Role.CONTROLLER)
-                    .toList();
-            for (LocalProcess controller : controllers) {
-                local.kill(controller.name());
-            }
-            client.send("go");
+            local.resume("node-1");
+            client.send(Long.toString(local.process("node-1").pid()));
             client.awaitLine("second");
             local.kill("node-1");
             Folders.delete(data);
             Folders.copy(folder.resolve("old"), data);
-            for (LocalProcess process : local.processes()) {
-                local.start(process.name());
+            local.start("node-1");
+            Path log = cluster.dir().resolve("logs/node-1.log");
+            while (!Files.readString(log).contains("is not served: it had saved record")) {
+                assertThat(local.ready()).isFalse();
+                Thread.sleep(100);
             }
-            assertThatThrownBy(() -> local.awaitReady(Duration.ofSeconds(40))).hasMessageContaining("not served");
+        }
+    }
+
+    /** Shows lone-disk. Nothing could tell later that the node's disk had lost this write. */
+    @Test
+    void aLoneNodeAcknowledgesNoWriteThatTheControllersHaveNotHeardOf() throws Exception {
+        try (TestCluster cluster = TestCluster.start("lone-unheard", 1)) {
+            Command client = cluster.run(UnheardWrite.class);
+            client.awaitLine("first");
+            for (LocalProcess process : cluster.local().processes()) {
+                if (process.role() == Role.CONTROLLER) {
+                    cluster.local().kill(process.name());
+                }
+            }
+            client.send("go");
+            client.awaitLine("failed");
         }
     }
 
@@ -80,9 +92,21 @@ class LostDisksTest {
             Box box = Weft.get(Box.class, "lone");
             box.add(1);
             System.out.println("first");
-            IO.readln();
+            ProcessHandle node = ProcessHandle.of(Long.parseLong(IO.readln())).orElseThrow();
             box.add(1);
+            node.destroyForcibly();
             System.out.println("second");
+        }
+    }
+
+    static class UnheardWrite {
+        public static void main(String[] args) {
+            Box box = Weft.get(Box.class, "lone");
+            box.add(1);
+            System.out.println("first");
+            IO.readln();
+            assertThatThrownBy(() -> Weft.start(() -> box.add(1)).join()).hasCauseInstanceOf(ThreadFailedError.class);
+            System.out.println("failed");
         }
     }
 

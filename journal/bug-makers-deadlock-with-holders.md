@@ -20,6 +20,4 @@ writes. Letting the constructor use the held monitor makes two holders.
 **Cost.** A new message. A waiter sends a probe at once, after 2 ms, and then less often, down to two a second. An untimed `join` takes the loop lock twice more.
 Between a delete in a hold and the holder's next use or release, a call without the monitor waits, if the class has a hook or a constructor that calls application code.
 
-**Open.** A probe cannot follow a wait for a plain object's monitor, a future, `wait` or a timed `join`. A cycle through one of those and a maker still hangs, unless the waiter is the maker's own task.
-`MakingTest.soIsTheHolderOfAPlainObjectsMonitor` shows it. The JVM does not say who owns a virtual thread's monitor, and letting the waiter in after some time would bring `threads/13` back.
-Two hooks in such a cycle had been let in by the old guess.
+Waits for a plain object's monitor and for futures have [their own entry](bug-maker-waits-for-a-plain-monitor.md).

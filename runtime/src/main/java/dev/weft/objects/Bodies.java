@@ -16,6 +16,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
+import dev.weft.objects.task.Runners;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
@@ -110,6 +111,11 @@ final class Bodies implements Application {
     @Override
     public boolean hasComputedFields(Object body) {
         return Identity.require(body).hasAddedFields();
+    }
+
+    @Override
+    public @Nullable Thread runnerOf(Object blocker) {
+        return Runners.of(blocker);
     }
 
     @Override

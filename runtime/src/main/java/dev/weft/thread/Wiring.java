@@ -175,7 +175,7 @@ final class Wiring implements Upcalls {
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
         Deletions deletions = new Deletions(app, monitors, saves);
         BodyMaker bodies = new BodyMaker(local, app, saves, frames);
-        bodyWaits = new BodyWaits(local, segments);
+        bodyWaits = new BodyWaits(local, app, segments);
         Entries entries = new Entries(app, causality, monitors, unlocked, bodies, bodyWaits);
         Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer, bodies);
         Operations operations = new Operations(invocations, deletions, entries, frames, monitors, shardOperations);

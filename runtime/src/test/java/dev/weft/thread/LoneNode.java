@@ -71,6 +71,7 @@ final class LoneNode implements AutoCloseable {
     volatile boolean leased = true;
     volatile boolean lacksQuorum;
     volatile boolean recovering;
+    volatile boolean draining;
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -97,6 +98,7 @@ final class LoneNode implements AutoCloseable {
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
             case "isRecovering" -> recovering;
+            case "isDraining" -> draining;
             case "lacksQuorum" -> lacksQuorum;
             default -> 1;
         });
@@ -180,7 +182,7 @@ final class LoneNode implements AutoCloseable {
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
-            case "edit" -> null;
+            case "edit", "runnerOf" -> null;
             case "context" -> ThreadContext.NONE;
             case "wasPart" -> arguments[2] == arguments[0];
             case "restore" -> {

@@ -22,6 +22,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.constant.ComparedConstants;
 import dev.weft.values.identity.Constants;
 import dev.weft.values.identity.IdentityHashes;
@@ -334,6 +335,7 @@ public final class Hooks {
                 Proxies.refuseAsLock(lock);
             }
             locking();
+            ThreadSegments.entering(lock);
             return lock;
         }
         if (identity.isScratch()) {
@@ -353,6 +355,7 @@ public final class Hooks {
     /** Before the JVM unlocks, unless an exception is under way. */
     public static void releasing(Object locked) {
         if (!(locked instanceof Hold)) {
+            ThreadSegments.entering(null);
             unlocking(locked);
         }
     }

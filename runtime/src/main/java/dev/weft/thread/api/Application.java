@@ -29,6 +29,11 @@ public interface Application {
      */
     Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
+    /** The Java thread whose work a thread awaits that is parked on this blocker, where the blocker says so. */
+    default @Nullable Thread runnerOf(Object blocker) {
+        return null;
+    }
+
     /** False only if constructing or loading the object cannot lead to its monitor. */
     default boolean mayLockWhenMade(Ref ref) {
         return true;

@@ -2,6 +2,7 @@ package dev.weft.thread.call;
 
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.head.Outcall;
@@ -18,12 +19,13 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that wait for another to make a body. The application has not asked for such a wait, so it must not become a
- * deadlock. Each waiter sends probes, which go from a thread to the one that it waits for: a maker, a holder of a monitor or a lock, or a thread
- * that it joins.
+ * deadlock. Each waiter sends probes, which go from a thread to the one that it waits for: a maker, a holder of a monitor or a lock, a thread
+ * that it joins, or the runner of a future.
  *
  * <p>A probe sees each wait at another time, so its return proves nothing. It sends a second. If that passes the very same
  * waits, they all held at once between the two, and the waiter is let in. Guarded by the loop lock.
@@ -81,10 +83,12 @@ public final class BodyWaits {
     }
 
     private final LocalMember local;
+    private final Application app;
     private final ThreadSegments segments;
     private final Map<ThreadSegment, Wait> waits = new HashMap<>();
 
-    public BodyWaits(LocalMember local, ThreadSegments segments) {
+    public BodyWaits(LocalMember local, Application app, ThreadSegments segments) {
+        this.app = app;
         this.local = local;
         this.segments = segments;
     }
@@ -139,18 +143,62 @@ public final class BodyWaits {
                 }
                 return;
             }
-            thread = segment.monitors.blocker() != null ? segment.monitors.blocker() : lockHolderFor(segment);
+            thread = segment.monitors.blocker() != null ? segment.monitors.blocker() : parkedFor(segment);
+            if (thread == null) {
+                askForHolder(segment, new Probe(probe.waiter(), segment.id, steps + 1, path, probe.expected()));
+            }
         }
+    }
+
+    /**
+     * If the segment is blocked at a plain object's monitor, the probe goes on from the holder. The JVM tells only a thread
+     * itself that it is one, so the waiter and the other threads in the same object are asked.
+     */
+    private void askForHolder(ThreadSegment blocked, Probe probe) {
+        Object lock = blocked.monitors.plain();
+        if (lock == null || blocked.thread() == null || blocked.thread().getState() != Thread.State.BLOCKED) {
+            return;
+        }
+        Stream.concat(Stream.ofNullable(segments.get(probe.waiter())), sharingObjectWith(blocked))
+                .filter(other -> other != blocked)
+                .distinct()
+                .forEach(other -> other.ask(() -> {
+                    if (Thread.holdsLock(lock) && blocked.monitors.plain() == lock) {
+                        follow(new Probe(probe.waiter(), other.id, probe.steps(), probe.path(), probe.expected()));
+                    }
+                }));
+    }
+
+    private static Stream<ThreadSegment> sharingObjectWith(ThreadSegment segment) {
+        return Stream.ofNullable(segment.frame())
+                .flatMap(frame -> frame.resident.frames.all().stream())
+                .map(frame -> frame.segment);
+    }
+
+    private @Nullable ThreadId parkedFor(ThreadSegment segment) {
+        ThreadId holder = lockHolderFor(segment);
+        return holder != null ? holder : runnerFor(segment);
+    }
+
+    /** If the segment waits for a future with no limit: the thread that is working that out. */
+    private @Nullable ThreadId runnerFor(ThreadSegment segment) {
+        Thread thread = segment.thread();
+        Object blocker = thread == null ? null : LockSupport.getBlocker(thread);
+        if (thread == null || blocker == null || thread.getState() != Thread.State.WAITING) {
+            return null;
+        }
+        Thread runner = app.runnerOf(blocker);
+        ThreadSegment running = runner == null ? null : ThreadSegments.of(runner);
+        return running == null || !running.isOn(local) ? null : running.id;
     }
 
     /** If the segment is parked on a lock such as a {@code ReentrantLock}: the one thread in its object that has taken any. */
     private static @Nullable ThreadId lockHolderFor(ThreadSegment segment) {
         Object lock = lockAwaitedBy(segment);
-        if (lock == null || segment.frame() == null) {
+        if (lock == null) {
             return null;
         }
-        List<ThreadId> holders = segment.frame().resident.frames.all().stream()
-                .map(frame -> frame.segment)
+        List<ThreadId> holders = sharingObjectWith(segment)
                 .filter(other -> other.locks().held() > 0 && lockAwaitedBy(other) != lock)
                 .map(other -> other.id)
                 .distinct()

@@ -30,41 +30,60 @@ public final class Deletions {
      */
     boolean delete(ThreadSegment segment, ResidentObject resident) {
         if (resident.holder() == segment) {
-            return deleteAsHolder(segment, resident, true);
+            await(segment, resident, deadline(segment), () -> begin(segment, resident));
+            return finish(segment, resident, true);
         }
-        long deadline = segment.loop().nanoTime() + DELETE_WAIT_NANOS;
+        await(segment, resident, deadline(segment), () -> resident.maker() == null);
+        monitors.enter(segment, resident);
+        long deadline = deadline(segment); // queueing for the monitor has no limit
         while (true) {
-            await(segment, resident, deadline, () -> resident.maker() == null);
-            monitors.enter(segment, resident);
             try {
-                if (!isBeingMade(segment, resident)) {
-                    return deleteAsHolder(segment, resident, false);
+                if (beginsUnlessInTheWay(segment, resident, deadline)) {
+                    return finish(segment, resident, false);
                 }
             } finally {
                 monitors.exit(segment, resident);
             }
+            await(segment, resident, deadline, () -> resident.maker() == null);
+            monitors.enter(segment, resident);
         }
     }
 
-    /** The deleter must then wait without the monitor, which the maker may need. */
-    private static boolean isBeingMade(ThreadSegment segment, ResidentObject resident) {
-        try (var _ = segment.loop().lock()) {
-            return resident.maker() != null;
-        }
+    private static long deadline(ThreadSegment segment) {
+        return segment.loop().nanoTime() + DELETE_WAIT_NANOS;
     }
 
-    private boolean deleteAsHolder(ThreadSegment segment, ResidentObject resident, boolean inHold) {
-        await(segment, resident, segment.loop().nanoTime() + DELETE_WAIT_NANOS, () -> {
-            boolean alone = resident.maker() == null
-                    && resident.saver() == null
-                    && resident.frames.areAllOf(segment)
-                    && !resident.hasWaiters()
-                    && !resident.isPinnedBeside(segment, Frame.ALL_FIELDS);
-            if (alone) {
-                resident.beginMaking(segment, ResidentObject.Making.DELETING);
-            }
-            return alone;
+    /** False if the deleter must let the monitor go first: a maker may need it, or a thread in the object queues for it. */
+    private static boolean beginsUnlessInTheWay(ThreadSegment segment, ResidentObject resident, long deadline) {
+        boolean[] begun = {false};
+        await(segment, resident, deadline, () -> {
+            begun[0] = begin(segment, resident);
+            return begun[0] || (segment.loop().nanoTime() - deadline <= 0 && isInTheWay(segment, resident));
         });
+        return begun[0];
+    }
+
+    private static boolean isInTheWay(ThreadSegment holder, ResidentObject resident) {
+        return resident.maker() != null
+                || resident.frames.all().stream()
+                        .anyMatch(frame -> holder.id.equals(frame.segment.monitors.blocker())
+                                && frame.segment.monitors.awaited() == resident);
+    }
+
+    /** A step: done once the holder is alone in the object, which then lets nobody in. */
+    private static boolean begin(ThreadSegment segment, ResidentObject resident) {
+        boolean alone = resident.maker() == null
+                && resident.saver() == null
+                && resident.frames.areAllOf(segment)
+                && !resident.hasWaiters()
+                && !resident.isPinnedBeside(segment, Frame.ALL_FIELDS);
+        if (alone) {
+            resident.beginMaking(segment, ResidentObject.Making.DELETING);
+        }
+        return alone;
+    }
+
+    private boolean finish(ThreadSegment segment, ResidentObject resident, boolean inHold) {
         try {
             boolean existed = resident.exists();
             if (existed && !inHold) {

@@ -41,6 +41,12 @@ public final class MonitorUse {
     @Nullable
     ThreadId joined;
 
+    /**
+     * A plain object whose monitor it holds, or else cannot go on without. Its own thread writes this without the lock, and
+     * clears it before it leaves that monitor.
+     */
+    private volatile @Nullable Object plain;
+
     /** When it joined its present line, or began one of those two waits. */
     long awaitingSinceNanos;
 
@@ -72,6 +78,14 @@ public final class MonitorUse {
                 ? awaitedBody.awaitedForBody()
                 : awaited != null && !place.isWaiting() ? awaited.holder : null;
         return blocker != null ? blocker.id : joined;
+    }
+
+    void setPlain(@Nullable Object lock) {
+        plain = lock;
+    }
+
+    public @Nullable Object plain() {
+        return plain;
     }
 
     public void setReleased(@Nullable ResidentObject resident) {

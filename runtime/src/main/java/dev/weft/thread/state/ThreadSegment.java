@@ -127,6 +127,9 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     public final ReportTrail trail = new ReportTrail();
 
+    /** What its Java thread is to run before its next step; see {@link #ask}. */
+    private @Nullable Runnable question;
+
     /** Null while the thread is alive, as far as this member knows. */
     volatile @Nullable Death death;
 
@@ -353,6 +356,28 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         }
     }
 
+    /** If its Java thread is parked in the runtime, has it run this under the lock, for what only that thread can tell. */
+    public void ask(Runnable asked) {
+        if (isBlocked()) {
+            Runnable earlier = question;
+            question = earlier == null
+                    ? asked
+                    : () -> {
+                        earlier.run();
+                        asked.run();
+                    };
+            wake();
+        }
+    }
+
+    private void answer() {
+        Runnable asked = question;
+        if (asked != null) {
+            question = null;
+            asked.run();
+        }
+    }
+
     public boolean isBlocked() {
         return waiting == Wait.STEP;
     }
@@ -377,6 +402,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
             try {
                 if (isBlocked()) {
                     collectInterrupt();
+                    answer();
                 }
                 done = (!alive || mayRun()) && step.getAsBoolean();
                 return done;

@@ -68,6 +68,14 @@ public final class ThreadSegments {
         }
     }
 
+    /** The calling thread is about to enter a block on that plain object; or with null, to leave one. Needs no lock. */
+    public static void entering(@Nullable Object plain) {
+        ThreadSegment segment = of(Thread.currentThread());
+        if (segment != null) {
+            segment.monitors.setPlain(plain);
+        }
+    }
+
     /** One of the application's own threads has become a logical thread. Needs no lock. */
     public static void attached(Thread thread, ThreadSegment segment) {
         ORDINARY.put(thread, segment);

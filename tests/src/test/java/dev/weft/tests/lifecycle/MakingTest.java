@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
@@ -225,6 +226,42 @@ class MakingTest {
         assertThat(ring.get(0).visit()).isEqualTo(2);
     }
 
+    /** Two of them ask each other from their hooks, each by way of an executor. */
+    @Shared
+    static class Twin extends Reloadable {
+        @Nullable
+        Twin other;
+
+        @OnLoad
+        void greet() throws Exception {
+            Twin greeted = other;
+            if (greeted != null) {
+                Box both = Weft.get(Box.class, "twins");
+                both.add(1);
+                both.awaitCount(2);
+                try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                    executor.submit(greeted::node).get();
+                }
+            }
+        }
+
+        void pair(Twin with) {
+            other = with;
+        }
+    }
+
+    /** threads/09 */
+    @Test
+    void soAreHooksThatWaitForEachOtherThroughAnExecutor() throws Exception {
+        List<Twin> twins = List.of(fresh(Twin.class), fresh(Twin.class));
+        twins.get(0).pair(twins.get(1));
+        twins.get(1).pair(twins.get(0));
+        twins.forEach(MakingTest::unload);
+        for (var thread : twins.stream().map(twin -> Weft.start(twin::node)).toList()) {
+            assertThat(thread.join(LIMIT)).startsWith("node-");
+        }
+    }
+
     // Makers and holders of other objects
 
     /** Its constructor and its hook say that they have begun, and then need the depot's monitor. */
@@ -274,9 +311,23 @@ class MakingTest {
     static class Yard {
         final Lock lock = new ReentrantLock();
         final Object monitor = new Object();
+        final Barrier barrier = new Barrier();
+
+        static class Barrier {
+            synchronized <T> T pass(Box.Code<T> code) throws Exception {
+                return code.run();
+            }
+        }
+
+        <T> T unlocked(Box.Code<T> code) throws Exception {
+            return code.run();
+        }
 
         <T> T locked(Box.Code<T> code) throws Exception {
-            if (Weft.keyOf(this).equals("monitor")) {
+            if (Weft.keyOf(this).equals("method")) {
+                return barrier.pass(code);
+            }
+            if (Weft.keyOf(this).startsWith("monitor")) {
                 synchronized (monitor) {
                     return code.run();
                 }
@@ -320,10 +371,31 @@ class MakingTest {
         assertThat(weighWhileItIsMade("lock", LIMIT)).isEqualTo(7);
     }
 
+    /** threads/09 */
+    @Test
+    void soIsTheHolderOfAPlainObjectsMonitor() throws Exception {
+        assertThat(weighWhileItIsMade("monitor", LIMIT)).isEqualTo(7);
+    }
+
     @Test
     @KnownBug("threads/09")
-    void soIsTheHolderOfAPlainObjectsMonitor() throws Exception {
-        assertThat(weighWhileItIsMade("monitor", Duration.ofSeconds(4))).isEqualTo(7);
+    void alsoIfTheMakerNeedsItForASynchronizedMethod() throws Exception {
+        assertThat(weighWhileItIsMade("method", Duration.ofSeconds(3))).isEqualTo(7);
+    }
+
+    @Test
+    void butNobodyWhileAnotherThreadHasThatMonitor() throws Exception {
+        Yard yard = Weft.get(Yard.class, "monitor of another");
+        Lorry lorry = Weft.get(Lorry.class, Weft.keyOf(yard));
+        Box turn = Box.fresh();
+        Weft.start(() -> yard.locked(() -> turn.add(1) + turn.awaitCount(2)));
+        turn.awaitCount(1);
+        Weft.start(lorry::cargo);
+        gate(lorry).awaitCount(1);
+        LogicalThread<Integer> visitor = Weft.start(() -> yard.unlocked(lorry::cargo));
+        isHeldUp(visitor);
+        turn.add(1);
+        assertThat(visitor.join(LIMIT)).isEqualTo(7);
     }
 
     @Shared
@@ -427,6 +499,32 @@ class MakingTest {
         int weight = retrying(written::weigh);
         assertThat(weight).isEqualTo(8);
         assertThat(gate(written).count()).as("runs of its constructor").isOne();
+    }
+
+    @Shared
+    static class Kiosk {
+        int sales;
+
+        int sellWhenTheMonitorIsTaken() throws InterruptedException {
+            gate(this).add(1);
+            gate(this).awaitCount(2);
+            synchronized (this) {
+                return ++sales;
+            }
+        }
+    }
+
+    @Test
+    void aDeleterDoesNotKeepTheMonitorFromTheCallThatItWaitsFor() throws Exception {
+        Kiosk kiosk = fresh(Kiosk.class);
+        LogicalThread<Integer> sale = Weft.start(kiosk::sellWhenTheMonitorIsTaken);
+        gate(kiosk).awaitCount(1);
+        LogicalThread<Boolean> deleter = Weft.start(() -> Weft.delete(Kiosk.class, Weft.keyOf(kiosk)));
+        isHeldUp(deleter);
+        gate(kiosk).add(1);
+        assertThat(sale.join(LIMIT)).isOne();
+        assertThat(deleter.join(LIMIT)).isTrue();
+        assertThat(Weft.exists(Kiosk.class, Weft.keyOf(kiosk))).isFalse();
     }
 
     @Shared

@@ -10,6 +10,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
@@ -86,11 +87,14 @@ final class RatisSettings {
      */
     static Parameters parameters(Credentials credentials, BooleanSupplier started) {
         Parameters parameters = new Parameters();
+        GrpcTlsConfig tls =
+                new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authority(), true);
+        GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (builder, _) -> builder.intercept(new RefuseUntilStarted(started)));
-        GrpcConfigKeys.TLS.setConf(
                 parameters,
-                new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authority(), true));
+                (builder, _) -> builder.protocolNegotiator(
+                                new BoundedHandshakes(GrpcUtil.buildSslContextForServer(tls)))
+                        .intercept(new RefuseUntilStarted(started)));
         return parameters;
     }
 

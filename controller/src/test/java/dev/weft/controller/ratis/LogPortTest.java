@@ -7,6 +7,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.model.Address;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -79,8 +80,9 @@ class LogPortTest {
     }
 
     private Socket connect() throws IOException {
-        Socket socket =
-                new Socket(HOST, server.getServerRpc().getInetSocketAddress().getPort());
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                server.getServerRpc().getInetSocketAddress().getPort());
         sockets.add(socket);
         socket.setSoTimeout(READ_MILLIS);
         return socket;

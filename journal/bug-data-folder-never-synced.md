@@ -8,4 +8,4 @@ Find `storage/04`, and the snapshot that Ratis installs. A model's test found it
 
 **Fix.** `PrivateFiles.createFolder` syncs each folder above that Weft could have written to, at every start. A seat syncs its folders before it votes, and a snapshot before it goes on from it. A local cluster syncs its copy of the application.
 
-**Test.** `FolderSyncTest`, which records the syncs with the flight recorder. The controllers' syncs have only the find's script, and the installed snapshot has no test.
+**Test.** `FolderSyncTest`, which records the syncs with the flight recorder. `RealControllersTest` does the same for an installed snapshot.

@@ -32,6 +32,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -175,7 +177,21 @@ class RealControllersTest {
         int follower = (leader + 1) % 3;
         stop(follower);
         FileUtils.deleteFully(folder(follower));
-        start(follower);
+        Path events = dir.resolve("events");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            start(follower);
+            awaitSettled();
+            recording.dump(events);
+        }
+        // Ratis itself syncs no snapshot that it installs.
+        List<String> synced = RecordingFile.readAllEvents(events).stream()
+                .map(event -> event.getString("path"))
+                .toList();
+        assertThat(files(follower))
+                .filteredOn(file -> file.toFile().getName().matches("snapshot\\.[0-9_]+"))
+                .anySatisfy(file -> assertThat(synced).contains(file.toString(), String.valueOf(file.getParent())));
         long epoch = awaitSettled().epoch();
 
         for (int index = 0; index < controllers.length; index++) {

@@ -123,7 +123,7 @@ public final class Entry {
         return doubted;
     }
 
-    /** Records of earlier terms may have been saved and then lost, by an operator's command. */
+    /** Records of earlier terms may have been saved and then lost, by an operator's command or with two disks. */
     public int salvagedBefore() {
         return salvagedBefore;
     }
@@ -257,9 +257,15 @@ public final class Entry {
 
     /** Starts again from the newest copy that these nodes have, however old. */
     Entry salvaged(IntList nodes) {
-        Entry next = withVoters(nodes).brokenOff();
+        Entry next = withVoters(nodes).afterLoss();
         next.settled = 0;
         next.reached = 0;
+        return next;
+    }
+
+    /** No copy that is left can tell where the earlier terms ended. */
+    Entry afterLoss() {
+        Entry next = brokenOff();
         next.salvagedBefore = next.term;
         next.doubted = true;
         return next;

@@ -13,8 +13,9 @@ import java.util.stream.Collectors;
  * @param served how many shards have a primary that can save, a hand-over's pause aside
  * @param fullyCopied how many of those have all their copies, caught up, on sound disks and on enough machines
  * @param troubles empty if that is all of them
+ * @param unfit names the nodes that are absent or can take no copies, even if the others have made up for them
  */
-public record Health(int served, int fullyCopied, List<String> troubles) {
+public record Health(int served, int fullyCopied, List<String> troubles, List<String> unfit) {
     private static final int NAMES_SHOWN = 10;
 
     public static Health of(Layout layout) {
@@ -44,20 +45,22 @@ public record Health(int served, int fullyCopied, List<String> troubles) {
         if (crowded > 0) {
             troubles.add(crowded + " shards have two copies on one machine");
         }
+        List<String> unfit = new ArrayList<>();
+        name(nodes, node -> !node.live() && !node.draining(), "absent nodes", unfit);
+        name(nodes, node -> node.is(Node.Condition.DISK_FAILED), "nodes whose disks are full or fail", unfit);
+        name(nodes, node -> node.is(Node.Condition.NO_ROOM), "nodes with no memory for more copies", unfit);
         if (!troubles.isEmpty()) {
-            name(nodes, node -> !node.live() && !node.draining(), "absent nodes", troubles);
-            name(nodes, node -> node.is(Node.Condition.DISK_FAILED), "nodes whose disks are full or fail", troubles);
-            name(nodes, node -> node.is(Node.Condition.NO_ROOM), "nodes with no memory for more copies", troubles);
+            troubles.addAll(unfit);
         }
         int served = layout.count() - unserved;
-        return new Health(served, served - lacking - crowded, troubles);
+        return new Health(served, served - lacking - crowded, troubles, unfit);
     }
 
-    private static void name(List<Node> nodes, Predicate<Node> which, String title, List<String> troubles) {
+    private static void name(List<Node> nodes, Predicate<Node> which, String title, List<String> lines) {
         String names =
                 nodes.stream().filter(which).map(Node::name).limit(NAMES_SHOWN).collect(Collectors.joining(", "));
         if (!names.isEmpty()) {
-            troubles.add(title + ": " + names);
+            lines.add(title + ": " + names);
         }
     }
 }

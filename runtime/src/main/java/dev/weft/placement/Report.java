@@ -33,10 +33,16 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         /** From a node that is no voter, while the shard is recovering: it has a copy with that stamp. */
         SPARE_COPY,
         /** From any node, about no shard: the stamp stands for its {@link Node.Condition}. */
-        CONDITION;
+        CONDITION,
+        /** It will never write in this term, as voters that could save without the others have lost their copies. */
+        QUORUM_EMPTY;
 
         private boolean isUrgent() {
-            return this == BETTER_COPY || this == DISK_STALLED || this == HAND_OVER_STUCK || this == REACHED;
+            return this == BETTER_COPY
+                    || this == DISK_STALLED
+                    || this == HAND_OVER_STUCK
+                    || this == REACHED
+                    || this == QUORUM_EMPTY;
         }
 
         private boolean hasStamp() {

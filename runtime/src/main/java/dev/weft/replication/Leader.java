@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * POLLING  --enough voters answered, none has more--&gt;        STARTING  it adopts its copy and writes the term's start
  * POLLING  --enough answered, and one has more--&gt;            YIELDED   for good; the map moves on to that one
+ * POLLING  --a quorum's copies are empty--&gt;                  BEREFT    for good; the map notes the loss, and begins again
  * AWAITING --the giver's note follows its last record--&gt;     STARTING
  * STARTING --the start is saved and the fence is stable--&gt;   SERVING
  * </pre>
@@ -54,6 +55,7 @@ final class Leader implements Flusher.Copies {
     private enum Phase {
         POLLING,
         YIELDED,
+        BEREFT,
         AWAITING,
         STARTING,
         SERVING
@@ -64,6 +66,7 @@ final class Leader implements Flusher.Copies {
     private final Site site;
     private final Replica replica;
     private final int self;
+    private final boolean beganEmpty;
     private final List<Feed> feeds = new ArrayList<>();
     private final Flusher flusher;
 
@@ -120,6 +123,7 @@ final class Leader implements Flusher.Copies {
         flusher = new Flusher(site.flushTimer, this);
         term = entry.term();
         self = entry.primary();
+        beganEmpty = replica.stamp() == 0;
         phase = entry.giver() == Node.NONE ? Phase.POLLING : Phase.AWAITING;
         moveProgressNanos = site.loop.nanoTime();
     }
@@ -129,7 +133,7 @@ final class Leader implements Flusher.Copies {
     }
 
     /**
-     * The highest stamp of that term that counts as saved. After an accepted loss nobody knows where the earlier terms
+     * The highest stamp of that term that counts as saved. After a loss of data nobody knows where the earlier terms
      * ended, and calling their records lost would undo saved writes of other shards.
      */
     long saved(int inTerm) {
@@ -297,12 +301,26 @@ final class Leader implements Flusher.Copies {
                         Stamp.term(newest));
             }
             lossLogged = true;
+        } else if (entry.settled() >= Math.max(1, entry.salvagedBefore()) && emptyCopiesWereAQuorum()) {
+            phase = Phase.BEREFT;
+            LOG.error(
+                    "Shard {} may have lost its last saved writes: two of its copies have come back empty",
+                    replica.shard);
         } else if (best == self) {
             adopt();
         } else {
             phase = Phase.YIELDED;
             betterCopy = best;
         }
+    }
+
+    /** Whether a record may have been saved on none but the voters that have nothing now. */
+    private boolean emptyCopiesWereAQuorum() {
+        IntList empty = IntImmutableList.toList(entry.voters().intStream().filter(node -> {
+            Feed feed = feed(node);
+            return node == self ? beganEmpty : feed != null && feed.probed() && feed.position() == 0;
+        }));
+        return empty.size() > 1 && (!votersAreApart || layout.soundMachines(empty) > 1);
     }
 
     /** The copy has every record of the giver, which writes no more. */
@@ -478,6 +496,8 @@ final class Leader implements Flusher.Copies {
     private void reportNews() {
         if (phase == Phase.YIELDED) {
             report(Kind.BETTER_COPY, betterCopy);
+        } else if (phase == Phase.BEREFT) {
+            report(Kind.QUORUM_EMPTY, Node.NONE);
         } else if (serving() && !entry.serving()) {
             report(whole() ? Kind.WHOLE : Kind.SERVING, Node.NONE);
         } else if (adopted() && (!entry.target().isEmpty() || entry.successor() != Node.NONE)) {

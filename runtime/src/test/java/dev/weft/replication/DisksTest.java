@@ -89,6 +89,39 @@ class DisksTest {
         cluster.settleAndCheck();
     }
 
+    @Test
+    void aFailedDiskIsStillNamedOnceTheOthersHaveMadeUpForIt() {
+        start(4, 4, 4);
+        cluster.nodes.get(2).stallDisk(500_000 * MILLI);
+        cluster.time.run(20_000 * MILLI);
+        cluster.await("readiness", cluster.controllers.placer::ready);
+        assertThat(health().unfit()).containsExactly("nodes whose disks are full or fail: n2");
+    }
+
+    /** Its copy may be the newest, so it is heard for as long as it runs. */
+    @Test
+    void anAcceptedLossKeepsAVoterWithAFailedDiskUntilThatIsStopped() {
+        start(3, 3, 3);
+        cluster.nodes.get(2).stallDisk(500_000 * MILLI);
+        cluster.time.run(500 * MILLI);
+        cluster.writing = false;
+        cluster.time.run(1_000 * MILLI);
+        List<Map<Ref, String>> kept = shards().mapToObj(this::contents).toList();
+        cluster.crash(0, 0);
+        cluster.time.run(15_000 * MILLI);
+        cluster.ledgers.forEach(ledger -> ledger.waived = true);
+        acceptDataLoss();
+        cluster.time.run(1_000 * MILLI);
+        assertThat(health().served()).isZero();
+        assertThat(cluster.controllers.placer.whyNotReady()).contains("disks are full or fail: n2");
+
+        cluster.crash(2, 0);
+        cluster.time.run(100 * MILLI);
+        acceptDataLoss();
+        cluster.await("service", () -> shards().allMatch(cluster::served));
+        assertThat(shards().mapToObj(this::contents)).containsExactlyElementsOf(kept);
+    }
+
     /** Shows storage/02, wherever in the other node's absence the disk is found out. */
     @ParameterizedTest
     @ValueSource(ints = {0, 5_000, 9_000, 9_900, 10_100, 11_000, 15_000})
@@ -179,6 +212,32 @@ class DisksTest {
         cluster.ledgers.getFirst().waived = true;
         acceptDataLoss();
         cluster.await("service", () -> cluster.served(0));
+        assertThat(cluster.primary(0).shards.saved(0, term)).isGreaterThanOrEqualTo(saved);
+    }
+
+    /** Shows tools3/04. The third copy lags, so it cannot say where the term ended. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatTwoEmptyDisksTookStillCountsAsSaved(boolean thirdRestarts) {
+        start(3, 3, 1);
+        FakeNode primary = cluster.primary(0);
+        FakeNode third = cluster.voters(0).stream()
+                .filter(node -> !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
+        primary.stallLinks(third.self(), 5_000 * MILLI);
+        cluster.time.run(500 * MILLI);
+        int term = cluster.entry(0).term();
+        long saved = primary.shards.saved(0, term);
+        for (int i = 0; i < 3; i++) {
+            boolean isThird = cluster.nodes.get(i).equals(third);
+            if (!isThird || thirdRestarts) {
+                cluster.crash(i, 0);
+                cluster.restart(i, isThird ? third.disk : new MemoryDisk());
+            }
+        }
+        cluster.ledgers.getFirst().waived = true;
+        cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
         assertThat(cluster.primary(0).shards.saved(0, term)).isGreaterThanOrEqualTo(saved);
     }
 

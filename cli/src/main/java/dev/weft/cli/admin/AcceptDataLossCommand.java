@@ -4,6 +4,7 @@ import dev.weft.cli.common.DirOption;
 import dev.weft.local.UserError;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.placement.Node;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +35,11 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
                         + " without the writes that only they held.");
             }
             admin.acceptDataLoss(Tool.ANSWER_LIMIT);
+            if (admin.view(Tool.ANSWER_LIMIT).shards().nodes().stream()
+                    .anyMatch(node -> node.is(Node.Condition.DISK_FAILED))) {
+                System.out.println("A node whose disk is full or fails may have the newest copies, so they are kept. If"
+                        + " shards still wait for it, repair its disk; or stop it, and run this again.");
+            }
         }
         System.out.println("Accepted. `weft status` shows the shards coming back.");
         return 0;

@@ -32,6 +32,7 @@ public final class StatusCommand implements Callable<Integer> {
     private record Report(
             boolean ready,
             List<String> whyNotReady,
+            List<String> unfitNodes,
             long epoch,
             int shards,
             int shardsServed,
@@ -72,6 +73,7 @@ public final class StatusCommand implements Callable<Integer> {
         return new Report(
                 status.ready(),
                 status.whyNotReady(),
+                status.unfitNodes(),
                 status.epoch(),
                 status.shards(),
                 status.shardsServed(),
@@ -131,6 +133,9 @@ public final class StatusCommand implements Callable<Integer> {
         report.evictions().forEach(System.out::println);
         System.out.println("Of " + report.shards() + " shards, " + report.shardsServed() + " are served and "
                 + report.shardsFullyCopied() + " have all their copies.");
+        if (report.ready() && !report.unfitNodes().isEmpty()) {
+            System.out.println("It does without these " + String.join("; ", report.unfitNodes()) + ".");
+        }
         System.out.println(report.ready() ? "Ready." : "Not ready: " + String.join("; ", report.whyNotReady()));
     }
 }

@@ -119,6 +119,7 @@ final class AdminDesk {
         Health health = Health.of(view.shards());
         return new ClusterStatus(
                 reasons.stream().limit(REASONS_SHOWN).toList(),
+                health.unfit(),
                 view.epoch(),
                 view.fenceEpoch(),
                 view.stableEpoch(),

@@ -9,8 +9,8 @@ import java.util.List;
 
 /** One entry of the replicated log. An era's log starts with a {@link Start}. */
 public sealed interface LogEntry extends Writable {
-    /** Of log entries and of {@link ClusterState#write}. Formats 1 and 2 differ in some {@link Command}s and lack the restoration, and are read too. */
-    int FORMAT = 3;
+    /** Of log entries and of {@link ClusterState#write}. Formats 1 and 2 differ in some {@link Command}s and lack the restoration. Format 3 lacks one kind of report. All are read. */
+    int FORMAT = 4;
 
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);

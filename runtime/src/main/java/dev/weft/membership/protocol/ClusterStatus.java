@@ -12,11 +12,13 @@ import java.util.List;
  * The cluster as one controller sees it.
  *
  * @param whyNotReady empty when every object is served and has all its copies, and every controller has caught up
+ * @param unfitNodes names those that are absent or can take no copies, whether or not it is ready
  * @param leader the leading controller's index, or -1
  * @param evictions the most recent ones, oldest first
  */
 public record ClusterStatus(
         List<String> whyNotReady,
+        List<String> unfitNodes,
         long epoch,
         long fenceEpoch,
         long stableEpoch,
@@ -42,6 +44,7 @@ public record ClusterStatus(
     public static ClusterStatus read(In in) {
         return new ClusterStatus(
                 Encodings.list(in, In::string),
+                Encodings.list(in, In::string),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -58,6 +61,7 @@ public record ClusterStatus(
     @Override
     public void write(Out out) {
         Encodings.list(out, whyNotReady, (why, to) -> to.string(why));
+        Encodings.list(out, unfitNodes, (names, to) -> to.string(names));
         out.varint(epoch).varint(fenceEpoch).varint(stableEpoch).i32(leader);
         Encodings.list(out, controllers);
         Encodings.list(out, members);

@@ -5,12 +5,14 @@ import dev.weft.model.Ref;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the member that must perform an operation. That is the one on which the thread holds the object's monitor, or
@@ -40,6 +42,7 @@ public final class Owners {
     /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
     boolean find(Route route) {
         ThreadSegment segment = route.segment;
+        segment.progress.setAtGate(false);
         route.owner = locate(route);
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
             segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
@@ -112,24 +115,46 @@ public final class Owners {
 
     /** A waiter may need a newcomer to wake it, so nobody gives way to an object that has one. */
     private boolean givesWay(Route route, ResidentObject found) {
-        return found.isBorrowed()
-                && !found.hasWaiters()
-                && ((found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS) || isGateClosed(route.segment));
+        if (!found.isBorrowed() || found.hasWaiters()) {
+            return false;
+        }
+        boolean atGate = isGateClosed(route);
+        route.segment.progress.setAtGate(atGate);
+        return atGate || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS);
     }
 
     /**
      * An object whose calls always overlap would never leave a node that is being drained. So such a node keeps newcomers
      * out of its borrowed objects for one turn in two. A thread that is in one of them must get out, and is let through.
+     *
+     * <p>Those inside may also be waiting for a newcomer, for what that has on another node. Or all newcomers may have
+     * something there. So these are let through at every other closing.
      */
-    private boolean isGateClosed(ThreadSegment segment) {
+    private boolean isGateClosed(Route route) {
+        ThreadSegment segment = route.segment;
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
             if (frame.resident.isBorrowed()) {
                 return false;
             }
         }
-        return Math.floorDiv(local.loop.nanoTime(), GATE_TURN_NANOS) % 2 == 0
+        int turn = Math.floorMod(Math.floorDiv(local.loop.nanoTime(), GATE_TURN_NANOS), 4);
+        return turn % 2 == 0
+                && route.delayNanos() < GATE_TURN_NANOS
                 && segment.monitors.held() == null
-                && local.view().shards().isDraining(local.self);
+                && local.view().shards().isDraining(local.self)
+                && (turn == 0 || !mayHoldOthersUp(segment));
+    }
+
+    /** By a monitor, a private lock, or a frame that another node's gate is waiting out. */
+    private boolean mayHoldOthersUp(ThreadSegment segment) {
+        CallChain chain = segment.callChain();
+        return chain.holdsAny()
+                || segment.locks().held() > 0
+                || segment.locks().anchors().length > 0
+                || IntStream.range(0, chain.size())
+                        .mapToLong(chain::member)
+                        .anyMatch(member ->
+                                member != local.self && local.view().shards().isDraining(member));
     }
 
     private long use(Route route, ResidentObject found) {

@@ -126,7 +126,8 @@ public final class Heartbeats {
     }
 
     private static Activity activity(ThreadSegment segment) {
-        boolean inRuntime = segment.isBlocked() ? segment.monitors.awaited() == null : segment.calls.incoming() != null;
+        boolean queues = segment.monitors.awaited() != null || segment.progress.isAtGate();
+        boolean inRuntime = segment.isBlocked() ? !queues : segment.calls.incoming() != null;
         return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }
 

@@ -44,6 +44,9 @@ public final class Progress {
     private int savesAwaited;
     private long stalledUntilNanos;
 
+    /** The head is kept out of an object that a drain is emptying. That is no fault, so it counts as queueing. */
+    private boolean atGate;
+
     /** The longest outage that the origin has been told of since it was last told of progress. */
     private OutageLength toldOfOutage = OutageLength.NONE;
 
@@ -142,6 +145,14 @@ public final class Progress {
     /** The head waits for an owner, a lease or room to write. */
     public void stall(long now) {
         stalledUntilNanos = now + STALLED_NANOS;
+    }
+
+    public void setAtGate(boolean keptOut) {
+        atGate = keptOut;
+    }
+
+    public boolean isAtGate() {
+        return atGate;
     }
 
     public boolean isStalled(long now) {

@@ -71,18 +71,32 @@ class ResizeTest {
                 .orElseThrow();
     }
 
-    /** Keeps an object on the given node in overlapping calls until a line comes in. */
+    /**
+     * Keeps an object on the given node in overlapping calls until a line comes in. Each call reports to a ledger on another
+     * node, whose holders read the object, as in tools3/02.
+     */
     static class Crowd {
         private static volatile boolean stopped;
 
         public static void main(String[] args) throws Exception {
             Box box = boxOn(args[0]);
+            Box ledger = Stream.generate(Box::fresh)
+                    .filter(other -> !other.node().equals(args[0]))
+                    .findFirst()
+                    .orElseThrow();
             var callers = Promises.startMany(16, () -> {
                 while (!stopped) {
                     box.call(() -> {
                         Thread.sleep(ThreadLocalRandom.current().nextInt(50, 150));
-                        return 0;
+                        return ledger.count();
                     });
+                }
+                return 0;
+            });
+            var auditors = Promises.startMany(4, () -> {
+                while (!stopped) {
+                    Thread.sleep(ThreadLocalRandom.current().nextInt(50));
+                    ledger.locked(box::node);
                 }
                 return 0;
             });
@@ -90,6 +104,7 @@ class ResizeTest {
             IO.readln();
             stopped = true;
             Promises.joinAll(callers);
+            Promises.joinAll(auditors);
         }
     }
 

@@ -15,7 +15,6 @@ Find `leads/03`. A model's test found it.
 the manual gives it. A term a second would use the bits up in 97 days, and one in two minutes would not cover a rehearsal, which is why the allowance falls with age.
 An offset added to each token had the same limit and needed more state. Reserving tokens in saved blocks would lift it, for a new stored record and a save before some tokens.
 
-**Open** (`recheck/12`). A second test restored one backup of 0.2.0 twice within three minutes, and got the same tokens. A restore could wait until the allowance has grown, which takes
-minutes for such a file and still covers no change of a primary. The file's time of change would not do, since a copy resets it.
+That was done later, for [two restores of an old backup](bug-two-restores-give-the-same-tokens.md).
 
 **Cost.** Thread IDs of a restored cluster have about 14 digits before the dash, and take 4 or 5 more bytes in a message.

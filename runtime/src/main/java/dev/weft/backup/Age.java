@@ -1,6 +1,8 @@
 package dev.weft.backup;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
+import dev.weft.model.Stamp;
 import dev.weft.placement.ShardMap;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -35,13 +37,24 @@ public record Age(long epoch, int term) {
 
     /** How far a cluster may have got since. Past the room in a token it is an IllegalArgumentException, fit to print. */
     public Age grownTo(Instant now) {
-        long grown = Math.max(epoch, micros(now));
-        double terms = term + TERMS_PER_ROOT_SECOND * Math.sqrt((grown - epoch) / 1e6);
+        return new Age(Math.max(epoch, micros(now)), (int) Math.ceil(termsAt(now)));
+    }
+
+    /**
+     * Where the fencing tokens of a cluster that is restored now begin. It rises by many changes of a primary each second,
+     * and is at most the first stamp of a cluster that goes on from {@link #grownTo}.
+     */
+    public long firstTokenAt(Instant now) {
+        return Stamp.of(Restoration.TERM_MARGIN + 1, 0) + (long) (termsAt(now) * Stamp.of(1, 0));
+    }
+
+    private double termsAt(Instant now) {
+        double terms = term + TERMS_PER_ROOT_SECOND * Math.sqrt(Math.max(0, micros(now) - epoch) / 1e6);
         if (terms > HIGHEST_TERM) {
             throw new IllegalArgumentException("fencing tokens have no room above those that the backup's cluster may"
                     + " have given out by " + now + "; check this machine's clock");
         }
-        return new Age(grown, (int) terms);
+        return terms;
     }
 
     private static long micros(Instant time) {

@@ -5,6 +5,7 @@ import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.thread.SavedStates;
+import dev.weft.thread.resident.FencingTokens;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -35,8 +36,12 @@ public final class Restore {
     }
 
     /** Returns how many objects there were, once all are saved. A failure is an IllegalStateException. */
-    public static long run(BackupFile backup, SavedStates cluster, Restoration filling) throws IOException {
+    public static long run(BackupFile backup, SavedStates cluster, Restoration filling, long firstToken)
+            throws IOException {
         Restore restore = new Restore(cluster.shards(), (page, shard) -> cluster.add(filling, shard, page));
+        for (Out page : restore.pages) {
+            FencingTokens.markAt(firstToken).write(page);
+        }
         backup.forEach(saved -> {
             if (!WakeUpKey.isOne(saved.ref())) {
                 restore.add(saved.ref(), saved);

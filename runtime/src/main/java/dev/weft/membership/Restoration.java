@@ -22,6 +22,9 @@ import dev.weft.wire.Writable;
  * @param backup the fingerprint of its file
  */
 public record Restoration(long step, Stage stage, long command, long backup) implements Writable {
+    /** How often a shard may have changed its primary at once after a backup, with fencing tokens still rising after a restore. */
+    public static final int TERM_MARGIN = 4_096;
+
     public static final Restoration NEVER = new Restoration(0, Stage.NONE, 0, 0);
 
     /** What callers and operators are told meanwhile. */

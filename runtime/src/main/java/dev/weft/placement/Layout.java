@@ -64,6 +64,11 @@ public final class Layout implements ShardMap {
     }
 
     @Override
+    public boolean wasSalvaged(int shard) {
+        return entries[shard].salvagedBefore() > 0;
+    }
+
+    @Override
     public boolean isDraining(long incarnation) {
         return Arrays.stream(nodes).anyMatch(node -> node.incarnation() == incarnation && node.draining());
     }

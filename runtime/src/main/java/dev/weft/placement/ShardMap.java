@@ -27,6 +27,11 @@ public interface ShardMap {
         return false;
     }
 
+    /** Whether the shard has ever gone on after a loss of saved data. */
+    default boolean wasSalvaged(int shard) {
+        return false;
+    }
+
     /** Whether an operator is emptying that incarnation's node. */
     default boolean isDraining(long incarnation) {
         return false;

@@ -64,6 +64,7 @@ import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.metrics.QueueReports;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
@@ -97,6 +98,7 @@ final class Wiring implements Upcalls {
     final SaveTracker saveTracker;
     final ResidentObjects residents;
     final Loans loans;
+    private final FencingTokens tokens;
     private final VersionSweep sweep;
     final Origin origin;
     final Interrupts interrupts;
@@ -143,6 +145,7 @@ final class Wiring implements Upcalls {
         ShardWriter writer = new ShardWriter(local, exports, causality, this::sweepSoon);
         residents = new ResidentObjects(local, app, saveTracker, causality, this::giveBack);
         loans = new Loans(local, residents, causality, writer, this::reportToBarrier);
+        tokens = new FencingTokens(local, writer, saveTracker, causality);
         sweep = new VersionSweep(local, saveTracker, residents, loans, writer);
 
         QueueReports queueReports = new QueueReports(loop, (to, report) -> local.send(to, Links.Lane.URGENT, report));
@@ -153,7 +156,7 @@ final class Wiring implements Upcalls {
         Restorer restorer = new Restorer(local, app, residents, this::signal);
         saves = new Saves(local, app, causality, writer, loans, restorer);
         UnlockedWrites unlocked = new UnlockedWrites(local, app, saves, restorer, meters);
-        monitors = new Monitors(local, residents, causality, saves, unlocked, meters, this::isStuckIn);
+        monitors = new Monitors(local, residents, causality, saves, unlocked, tokens, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
         joins = new Joins(local, segments);
@@ -165,13 +168,13 @@ final class Wiring implements Upcalls {
 
         Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, origin);
         fencing = new Fencing(local, segments, interrupts, rollbacks, origin, loans);
-        repairs = new Repairs(saveTracker, causality, residents, rollbacks);
+        repairs = new Repairs(local, saveTracker, causality, residents, writer, loans, rollbacks);
         failovers = new Failovers(local, residents, loans, fencing);
 
         transfers =
                 new LargeTransfers(loop, local, segments, member -> local.expelled() != null || local.isGone(member));
         ShardOperations shardOperations =
-                new ShardOperations(local, app, residents, exports, writer, this::wakeUpAdded);
+                new ShardOperations(local, app, residents, exports, writer, tokens, this::wakeUpAdded);
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
         Deletions deletions = new Deletions(app, monitors, saves);
         BodyMaker bodies = new BodyMaker(local, app, saves, frames);
@@ -234,6 +237,7 @@ final class Wiring implements Upcalls {
         causality.serving(shard);
         loans.serving(shard, note);
         saveTracker.advanced(shard);
+        tokens.serving(shard);
         wakeUps.serving(shard);
         sweep.include(shard);
         local.wakeStalled();

@@ -3,7 +3,9 @@ package dev.weft.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.protocol.ClusterView;
+import dev.weft.model.Stamp;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,16 @@ class AgeTest {
         Age second = BACKUP.grownTo(nextDay.plus(Duration.ofMinutes(10)));
         assertThat(second.epoch() - first.epoch()).isEqualTo(600_000_000);
         assertThat(second.term() - first.term()).isGreaterThan(60);
+    }
+
+    /** Shows recheck/12. A change of a primary takes 2^28 tokens. */
+    @Test
+    void theFirstTokenOfAnOldBackupRisesByManyChangesEachSecondAndStaysBelowTheTerms() {
+        Instant late = TAKEN.plus(Duration.ofDays(3_650));
+        long first = BACKUP.firstTokenAt(late);
+        assertThat(BACKUP.firstTokenAt(late.plusSeconds(1)) - first).isGreaterThan(7L << 28);
+        int term = BACKUP.grownTo(late).term() + Restoration.TERM_MARGIN;
+        assertThat(first).isBetween(Stamp.of(term, 0), Stamp.of(term + 1, 0));
     }
 
     @Test

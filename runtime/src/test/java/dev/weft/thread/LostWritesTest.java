@@ -9,6 +9,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.change.History;
 import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message.Interrupt;
 import dev.weft.thread.message.Message.Raised;
@@ -77,6 +78,20 @@ class LostWritesTest {
             node.underLock(_ -> segment.wake());
             ended(holder);
             assertThat(ended(node.call()).value()).isEqualTo((byte) 0);
+        }
+    }
+
+    /** If the other shard's loss is accepted later, nothing says any more that the version was void. */
+    @Test
+    void anUndoingThatSomebodyHasSeenIsInTheLog() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            History before = History.of(new byte[] {0});
+            byte[] stored = before.then(new byte[] {1}, LOST, (_, _) -> true).encode();
+            node.underLock(wiring -> wiring.local.shards().write(0, COUNTER, stored));
+            node.hear(new TellSaved(new long[] {1, Stamp.of(2, 50)}));
+            assertThat(ended(node.call()).value()).isEqualTo((byte) 0);
+            assertThat(node.written()).isZero();
         }
     }
 

@@ -26,6 +26,7 @@ final class Restoring {
     private final Admin admin;
     private final BackupFile backup;
     private final Age age;
+    private final long firstToken;
     private final long command = new SecureRandom().nextLong();
 
     /** As this command found it, or last made it. */
@@ -35,7 +36,9 @@ final class Restoring {
         this.config = config;
         this.admin = admin;
         this.backup = backup;
-        age = backup.age().grownTo(Instant.now());
+        Instant now = Instant.now();
+        age = backup.age().grownTo(now);
+        firstToken = backup.age().firstTokenAt(now);
         restoration = admin.view(Tool.ANSWER_LIMIT).restoration();
     }
 
@@ -78,7 +81,7 @@ final class Restoring {
 
     private long fill(SavedStates cluster) {
         try {
-            return Restore.run(backup, cluster, restoration);
+            return Restore.run(backup, cluster, restoration, firstToken);
         } catch (IOException | IllegalStateException e) {
             throw new UserError(
                     "the restore stopped: " + e.getMessage()

@@ -23,9 +23,6 @@ final class Step {
     /** How far above the highest epoch known a new history starts: more than a node's record of it can lag. */
     private static final long EPOCH_MARGIN = 16_384;
 
-    /** How often a shard may have changed its primary at once after a backup, with fencing tokens still rising after a restore. */
-    private static final int TERM_MARGIN = 4_096;
-
     /** Clients that were accused and never came back must not pile up. */
     private static final int ACCUSED_KEPT = 8_192;
 
@@ -120,7 +117,7 @@ final class Step {
         restoration = restore.next();
         if (restoration.stage() == Restoration.Stage.CHECKING) {
             forgetEverybody(Math.max(used, restore.epoch()), "a backup is being restored");
-            state.placer.goOnAbove(restore.term() + TERM_MARGIN);
+            state.placer.goOnAbove(restore.term() + Restoration.TERM_MARGIN);
         }
     }
 
@@ -129,7 +126,7 @@ final class Step {
         if (lowest < earlier.epoch() + EPOCH_MARGIN) {
             forgetEverybody(Math.max(used, earlier.epoch()), "a backup is being restored");
         }
-        state.placer.goOnAbove(earlier.term() + TERM_MARGIN);
+        state.placer.goOnAbove(earlier.term() + Restoration.TERM_MARGIN);
     }
 
     private void admit(ToController.Join join) {

@@ -94,7 +94,7 @@ public final class Invocations {
         List<TaskGroup> groups;
         TaskGroup undone;
         try (var _ = segment.loop().lock()) {
-            groups = request.groups(resident, segments);
+            groups = request.groups(resident, segments, monitors);
             undone = request.undone(resident, restorer);
         }
         if (undone != null) {

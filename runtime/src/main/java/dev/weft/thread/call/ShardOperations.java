@@ -10,6 +10,7 @@ import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.ResidentObject;
@@ -29,6 +30,7 @@ public final class ShardOperations {
     private final ResidentObjects residents;
     private final BackupExports exports;
     private final ShardWriter writer;
+    private final FencingTokens tokens;
     private final ObjIntConsumer<Ref> onWakeUp;
 
     public ShardOperations(
@@ -37,12 +39,14 @@ public final class ShardOperations {
             ResidentObjects residents,
             BackupExports exports,
             ShardWriter writer,
+            FencingTokens tokens,
             ObjIntConsumer<Ref> onWakeUp) {
         this.local = local;
         this.app = app;
         this.residents = residents;
         this.exports = exports;
         this.writer = writer;
+        this.tokens = tokens;
         this.onWakeUp = onWakeUp;
     }
 
@@ -96,6 +100,8 @@ public final class ShardOperations {
             Ref ref = added.ref();
             if (WakeUpKey.isOne(ref)) {
                 keepWakeUp(shard, ref);
+            } else if (ref.equals(FencingTokens.MARK)) {
+                tokens.restore(shard, added);
             } else if (local.shards().read(shard, ref) == null) {
                 writer.write(shard, ref, History.of(added.state()).encode());
             }

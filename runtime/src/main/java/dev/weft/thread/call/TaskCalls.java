@@ -2,11 +2,11 @@ package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
-import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
@@ -165,7 +165,7 @@ public final class TaskCalls {
 
         /** Under the lock, on the thread that runs it: its groups. Null if this object's hold may have been undone. */
         @Nullable
-        List<TaskGroup> groups(ResidentObject resident, ThreadSegments segments) {
+        List<TaskGroup> groups(ResidentObject resident, ThreadSegments segments, Monitors monitors) {
             List<TaskGroup> groups = new ArrayList<>(TaskGroup.current());
             for (TaskGroup group : named) {
                 Name name = Objects.requireNonNull(group.remote);
@@ -187,7 +187,7 @@ public final class TaskCalls {
                 } else if (holds && resident.token() == name.token()) {
                     groups.remove(resident.tasks());
                     groups.add(TaskGroup.of(resident));
-                } else if (Stamp.term(name.token()) != resident.term
+                } else if (!monitors.gave(name.token(), resident)
                         && !holds
                         && (holder == null || holder.monitors.awaited() != resident)) {
                     return null; // only an earlier owner saw it end, and the holder has not just released it in a wait

@@ -3,10 +3,10 @@ package dev.weft.thread.monitor;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
-import dev.weft.model.Stamp;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
@@ -32,6 +32,7 @@ public final class Monitors {
     private final Causality causality;
     private final Saves saves;
     private final UnlockedWrites unlocked;
+    private final FencingTokens tokens;
     private final Meters meters;
     private final Predicate<Ref> heldByStuckThread;
 
@@ -40,14 +41,13 @@ public final class Monitors {
 
     private final Map<ThreadSegment, DeadWaiter> deadWaiters = new HashMap<>();
 
-    private long tokens;
-
     public Monitors(
             LocalMember local,
             ResidentObjects residents,
             Causality causality,
             Saves saves,
             UnlockedWrites unlocked,
+            FencingTokens tokens,
             Meters meters,
             Predicate<Ref> heldByStuckThread) {
         this.local = local;
@@ -55,6 +55,7 @@ public final class Monitors {
         this.causality = causality;
         this.saves = saves;
         this.unlocked = unlocked;
+        this.tokens = tokens;
         this.meters = meters;
         this.heldByStuckThread = heldByStuckThread;
     }
@@ -276,15 +277,15 @@ public final class Monitors {
         return true;
     }
 
-    /** Terms rise when an object changes owner, and the count rises while it does not. */
+    /** The fencing token of the segment's hold. */
     public long token(ThreadSegment segment, ResidentObject resident) {
-        segment.await(() -> {
-            if (resident.token() == 0) {
-                resident.giveToken(Stamp.of(resident.term, ++tokens));
-            }
-            return true;
-        });
+        segment.await(() -> resident.token() != 0 || tokens.give(segment, resident));
         return resident.token();
+    }
+
+    /** Under the lock: whether the hold with that token was on this owner, which has then seen how it ended. */
+    public boolean gave(long token, ResidentObject resident) {
+        return tokens.isFromHere(token, resident);
     }
 
     /** Passes the monitor to the next in line. */

@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
-import dev.weft.backup.Age;
 import dev.weft.backup.BackupFile;
 import dev.weft.local.Signals;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,14 +70,25 @@ class RestoreTest {
         }
     }
 
-    /** A backup of 0.2.0 does not say when it was taken, so its allowance grows as slowly as an old one's. */
+    /** Shows recheck/12. This backup counts as very old, so the terms that it allows for hardly grow in a minute. */
     @Test
-    @KnownBug("recheck/12")
-    void twoRestoresOfAnOldBackupAMinuteApartGiveOtherTokens() {
-        Age backup = new Age(70, 3);
-        Instant first = Instant.parse("2027-02-01T00:01:00Z");
-        assertThat(backup.grownTo(first.plusSeconds(60)).term())
-                .isGreaterThan(backup.grownTo(first).term());
+    void aSecondRestoreOfAnOldBackupGivesHigherTokensThoughTheFirstHasChangedItsPrimaries() throws Exception {
+        Path old = TestCluster.APP.resolve("fixtures/backup-0.1.0");
+        List<Long> numbers;
+        try (TestCluster first = TestCluster.start("restore-first", 1)) {
+            weft("restore", old, first).awaitSuccess();
+            numbers = numbers(first);
+            for (int restarts = 0; restarts < 2; restarts++) {
+                first.local().kill("node-1");
+                first.local().start("node-1");
+                first.local().awaitReady(Command.PATIENCE);
+                numbers = assertAbove(numbers, first);
+            }
+        }
+        try (TestCluster second = TestCluster.start("restore-second", 1)) {
+            weft("restore", old, second).awaitSuccess();
+            assertAbove(numbers, second);
+        }
     }
 
     /** Writes a backup that also has that many boxes like the first. */

@@ -286,11 +286,16 @@ final class Bodies implements Application {
     public void deleted(Object body) {
         Identity identity = Identity.require(body);
         Parts.deleted(identity);
-        Frame inside = space.threads.frame();
-        while (inside != null && inside.maybeBody() != body) {
-            inside = inside.outer;
+        boolean isInside = false;
+        for (Frame frame = space.threads.frame(); frame != null; frame = frame.outer) {
+            if (frame.maybeBody() == body) {
+                isInside = true;
+                // The fields stay marked, and from here on an assignment shows even if it gives the old value.
+                frame.filled |= frame.written;
+                frame.written = 0;
+            }
         }
-        if (inside != null) {
+        if (isInside) {
             try {
                 identity.setDeletedAs(values.save(body));
             } catch (RefusedError _) {
@@ -304,7 +309,8 @@ final class Bodies implements Application {
         byte[] state = identity.deletedAs();
         long changed = state == null
                 ? 0
-                : values.compare(frame.body(), state, () -> {}).differing(fields);
+                : (frame.written & fields)
+                        | values.compare(frame.body(), state, () -> {}).differing(fields);
         if (changed != 0) {
             frame.refuseResult();
             throw new RefusedError(identity.ref + " was deleted by its own method, which then changed "

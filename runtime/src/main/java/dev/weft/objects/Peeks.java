@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
+import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
@@ -73,6 +74,11 @@ final class Peeks {
         Operation operation = type.operation(in.i64());
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
         KeyUse use = Messages.isForKeys(in) ? KeyUse.SEARCH : KeyUse.NONE;
+        if (state.length == 0) {
+            return operation != null && reads != null && reads.only() && use != KeyUse.NONE
+                    ? peekAbsent(new Identity(type, ref), operation, reads, in)
+                    : null;
+        }
         boolean must = rather && use != KeyUse.NONE;
         if (operation == null
                 || reads == null
@@ -98,6 +104,25 @@ final class Peeks {
             byte[] before = reads.only() ? null : values.save(copy);
             byte[] reply = use.during(() -> answer(identity, operation, messages.arguments(in), inSilence));
             return before == null || Arrays.equals(before, values.save(copy)) ? reply : null;
+        } catch (Throwable e) {
+            return null; // the real object meets the same, and knows what to do
+        }
+    }
+
+    /** Hashing a deleted key must not make it anew. It answers as a new object would, if that takes no code with an effect. */
+    private byte @Nullable [] peekAbsent(Identity identity, Operation operation, Reads reads, In in) {
+        SharedType type = identity.type;
+        identity.markScratch();
+        identity.setLoader(Thread.currentThread());
+        try {
+            if (!reads.fields()) {
+                identity.bind(type.blank(identity));
+            } else if (Reads.isConstructorInert(type.type) && !type.callbacks.hasOnLoad()) {
+                Constructions.construct(identity, new Frame(identity.ref));
+            } else {
+                return null;
+            }
+            return KeyUse.SEARCH.during(() -> answer(identity, operation, messages.arguments(in), false));
         } catch (Throwable e) {
             return null; // the real object meets the same, and knows what to do
         }

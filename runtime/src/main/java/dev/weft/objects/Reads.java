@@ -32,12 +32,21 @@ import org.jspecify.annotations.Nullable;
  *     whose code shows it
  * @param transients a transient field of its object
  * @param searches a collection, by a key
+ * @param fields any field of its object
  */
-record Reads(boolean only, boolean transients, boolean searches) {
+record Reads(boolean only, boolean transients, boolean searches, boolean fields) {
     private static final ClassValue<Map<Operation, Optional<Reads>>> KNOWN = new ClassValue<>() {
         @Override
         protected Map<Operation, Optional<Reads>> computeValue(Class<?> type) {
             return new ConcurrentHashMap<>();
+        }
+    };
+
+    private static final ClassValue<Boolean> INERT = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            Scan scan = new Scan(ClassFiles.chain(type));
+            return scan.follow("<init>()V") && !scan.mayActOutside;
         }
     };
 
@@ -53,6 +62,11 @@ record Reads(boolean only, boolean transients, boolean searches) {
         return known.orElse(null);
     }
 
+    /** Whether the class's constructor does nothing but give the new object's fields their values. */
+    static boolean isConstructorInert(Class<?> type) {
+        return INERT.get(type);
+    }
+
     static boolean isKeyMethod(Member member) {
         return member instanceof Method method
                 && Set.of("hashCode()I", "equals(Ljava/lang/Object;)Z").contains(signature(method));
@@ -66,12 +80,13 @@ record Reads(boolean only, boolean transients, boolean searches) {
 
     private static @Nullable Reads analyse(Class<?> type, Operation operation) {
         if (operation.member() instanceof Field field) {
-            return operation.writes() ? null : new Reads(true, Modifier.isTransient(field.getModifiers()), false);
+            return operation.writes() ? null : new Reads(true, Modifier.isTransient(field.getModifiers()), false, true);
         }
         Scan scan = new Scan(ClassFiles.chain(type));
         boolean found = scan.follow(signature((Method) operation.member()));
         return found
-                ? new Reads(!scan.mayAct || isKeyMethod(operation.member()), scan.transients, scan.searches)
+                ? new Reads(
+                        !scan.mayAct || isKeyMethod(operation.member()), scan.transients, scan.searches, scan.fields)
                 : null;
     }
 
@@ -80,8 +95,12 @@ record Reads(boolean only, boolean transients, boolean searches) {
         private final List<ClassModel> chain;
         private final Set<String> followed = new HashSet<>();
         boolean mayAct;
+        /** On more than the objects that it has made or was given. */
+        boolean mayActOutside;
+
         boolean transients;
         boolean searches;
+        boolean fields;
 
         Scan(List<ClassModel> chain) {
             this.chain = chain;
@@ -103,10 +122,12 @@ record Reads(boolean only, boolean transients, boolean searches) {
 
         private void see(CodeElement element) {
             switch (element) {
-                case MonitorInstruction _ -> mayAct = true;
+                case MonitorInstruction _ -> mayAct = mayActOutside = true;
                 case ArrayStoreInstruction _ -> mayAct = true;
                 case FieldInstruction access -> {
                     mayAct |= access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC;
+                    mayActOutside |= access.opcode() == Opcode.PUTSTATIC || access.opcode() == Opcode.GETSTATIC;
+                    fields |= access.opcode() == Opcode.GETFIELD;
                     transients |= isTransient(access.name().stringValue());
                 }
                 case InvokeDynamicInstruction site -> {
@@ -126,6 +147,9 @@ record Reads(boolean only, boolean transients, boolean searches) {
             if (isOwn && follow("" + call.name() + call.type())) {
                 return;
             }
+            if (owner.equals("dev/weft/Weft") && call.name().equalsString("keyOf")) {
+                return;
+            }
             if (owner.matches("java/lang/(String|Integer|Long|Double|Math|Object|Class)|java/util/Objects")) {
                 mayAct |= owner.equals("java/lang/Object") && !call.name().equalsString("getClass");
             } else if (owner.matches("java/util/\\w*(Map|List|Set)")) {
@@ -138,7 +162,9 @@ record Reads(boolean only, boolean transients, boolean searches) {
 
         private void seeAnything() {
             mayAct = true;
+            mayActOutside = true;
             searches = true;
+            fields = true;
         }
 
         private boolean isTransient(String name) {

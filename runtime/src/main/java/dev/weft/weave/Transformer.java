@@ -36,6 +36,9 @@ public final class Transformer implements ClassFileTransformer {
     private static final String AGENT_OPTION = "-javaagent:";
     private static final ClassLoader SYSTEM = ClassLoader.getSystemClassLoader();
 
+    /** They write loaded classes again, so they must see them as they are. And the runtime's calls on a mock lead into them. */
+    private static final List<String> MOCKING = List.of("org/mockito/", "net/bytebuddy/");
+
     private final Ancestors ancestors = new Ancestors();
     private final Map<ClassLoader, Weaver> weavers = new WeakHashMap<>();
     private final Set<String> jdkPackages = new HashSet<>();
@@ -169,6 +172,7 @@ public final class Transformer implements ClassFileTransformer {
         return !Names.isWeft(name)
                 && !name.startsWith("jdk/")
                 && !agentsClasses.contains(name)
+                && MOCKING.stream().noneMatch(name::startsWith)
                 && !jdkPackages.contains(Names.dotted(name.substring(0, Math.max(0, name.lastIndexOf('/')))));
     }
 

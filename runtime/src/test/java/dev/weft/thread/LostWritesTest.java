@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may learn of a write that can still be lost, and what becomes of an object's threads when it is. */
 @Timeout(60)
@@ -33,9 +35,10 @@ class LostWritesTest {
     private static final Deps LOST = Deps.of(0, Stamp.of(2, 100));
     private static final Deps UNSAVED = Deps.of(0, Stamp.of(1, 100));
 
-    /** history/03 */
-    @Test
-    void aRepairWakesAWaiterWhoseConditionItMakesTrue() throws Exception {
+    /** history/03, and core3/11 if nobody calls */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepairWakesAWaiterWhoseConditionItMakesTrue(boolean somebodyCalls) throws Exception {
         try (LoneNode node = new LoneNode()) {
             CompletableFuture<ResidentObject> entered = new CompletableFuture<>();
             node.method = frame -> {
@@ -48,7 +51,12 @@ class LostWritesTest {
             Outcome waiter = node.call();
             ResidentObject resident = entered.join();
             until(node, resident::hasWaiters);
-            loseAVersion(node, resident);
+            if (somebodyCalls) {
+                loseAVersion(node, resident);
+            } else {
+                loseUnnoticed(node, resident);
+                node.underLock(wiring -> wiring.viewChanged(wiring.local.view(), wiring.local.view()));
+            }
             assertThat(ended(waiter).value()).isEqualTo((byte) 0);
         }
     }
@@ -97,14 +105,18 @@ class LostWritesTest {
 
     /** The counter is set to 1 by a version that followed a lost record, and the next caller finds that out. */
     private static void loseAVersion(LoneNode node, ResidentObject resident) throws Exception {
+        loseUnnoticed(node, resident);
+        node.method = frame -> counter(frame).value;
+        ended(node.call());
+    }
+
+    private static void loseUnnoticed(LoneNode node, ResidentObject resident) {
         node.underLock(_ -> {
             ((Counter) Objects.requireNonNull(resident.body())).value = 1;
             resident.setHistory(Objects.requireNonNull(resident.history()).then(new byte[] {1}, LOST, (_, _) -> true));
             resident.dependOn(LOST);
         });
         node.hear(new TellSaved(new long[] {1, Stamp.of(2, 50)}));
-        node.method = frame -> counter(frame).value;
-        ended(node.call());
     }
 
     /** history/10 */

@@ -360,6 +360,19 @@ class DeadHoldersTest {
             through.call(() -> arrived.awaitCount(arrived.add(1) + 1));
         }
 
+        void reserve() throws InterruptedException {
+            permits.acquire();
+        }
+
+        void useOneAndStay(Box arrived) throws Exception {
+            permits.acquire();
+            try {
+                arrived.awaitCount(arrived.add(1) + 1);
+            } finally {
+                permits.release();
+            }
+        }
+
         synchronized void giveBackAsHolder() {
             permits.release();
         }
@@ -392,8 +405,24 @@ class DeadHoldersTest {
         }
     }
 
+    /** core3/09 */
     @Test
-    @KnownBug("threads/01")
+    void aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay() throws Exception {
+        Box arrived = Box.fresh();
+        Pool pool = Weft.get(Pool.class, UUID.randomUUID().toString());
+        pool.reserve();
+        Weft.start(() -> {
+            pool.useOneAndStay(arrived);
+            return true;
+        });
+        arrived.awaitCount(1);
+        pool.giveBack();
+        Faults.kill(pool.node());
+        assertThat(retrying(pool::free).getFirst()).isEqualTo(2);
+    }
+
+    /** threads/01 */
+    @Test
     void aPermitThatAnotherThreadHasReleasedUnderTheMonitorIsNotGivenBackAgain() throws Exception {
         Box arrived = Box.fresh();
         Pool pool = Weft.get(Pool.class, UUID.randomUUID().toString());

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import net.bytebuddy.description.type.TypeDescription;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,29 @@ class EmbeddedTest {
             try (Command client = client(agents, Client.class, List.of())) {
                 assertThat(client.awaitSuccess()).containsSubsequence("balance 11 true", "balance 11 true");
             }
+        }
+    }
+
+    /** Shows connect3/11. Mockito has Byte Buddy write the class again from this description, and the JVM refuses another shape. */
+    @Test
+    void byteBuddySeesASharedClassAsItIs() throws Exception {
+        try (Command client = client(List.of(weftAgent()), Mocker.class, List.of(TypeDescription.class))) {
+            assertThat(client.awaitSuccess()).contains("the application sees 0 interfaces, and Byte Buddy 1");
+        }
+    }
+
+    static final class Mocker {
+        private Mocker() {}
+
+        @Shared
+        static class Carrier {}
+
+        public static void main(String[] args) {
+            System.out.println(
+                    "the application sees " + Carrier.class.getInterfaces().length + " interfaces, and Byte Buddy "
+                            + TypeDescription.ForLoadedType.of(Carrier.class)
+                                    .getInterfaces()
+                                    .size());
         }
     }
 

@@ -6,46 +6,93 @@ import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.BorrowedPermits;
 import dev.weft.values.object.Reachable;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a permit that a call has only borrowed out of every save. It would be gone for good if the node failed before the
  * call gave it back. One that the call still has when it returns counts as taken from then on.
  */
 public final class SemaphorePermits {
+    /** No handler of the method that took a permit gives one back. */
+    public static final int NO_HANDLER = 0;
+
+    /** One may. */
+    public static final int HANDLER = 1;
+
+    /** A {@code finally} always does, so no other release is for that permit. */
+    public static final int ALWAYS_RETURNED = 2;
+
     private SemaphorePermits() {}
 
     /**
      * Unless a handler will give it back, a holder's permit is saved by its release, and a task's by its next signal, as
      * their other writes are.
      */
-    public static void acquired(Semaphore semaphore, int count, boolean handlerReleases) {
+    public static void acquired(Semaphore semaphore, int count, int handlers) {
         Frame frame = count <= 0 ? null : CurrentThreads.frame();
-        if (frame != null && (handlerReleases || !(frame.isVisiting() || frame.isInHold()))) {
+        if (frame != null && (handlers != NO_HANDLER || !(frame.isVisiting() || frame.isInHold()))) {
             IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
             if (borrowed == null) {
                 borrowed = new IdentityHashMap<>(2);
                 frame.setPermits(borrowed);
             }
-            // In the frame, a count above 0 says that a handler would give some back.
-            borrowed.merge(semaphore, handlerReleases ? count : 0, Math::max);
+            synchronized (borrowed) {
+                borrowed.merge(semaphore, handlers, SemaphorePermits::together);
+            }
             BorrowedPermits.borrow(semaphore, frame, count);
         }
     }
 
+    /** For permits of one semaphore that a frame has taken in several places. */
+    private static int together(int handlers, int others) {
+        return handlers == others ? handlers : HANDLER;
+    }
+
     public static void releasing(Semaphore semaphore, int count) {
-        if (count > 0 && CurrentThreads.maybe() != null) {
-            Frame frame = CurrentThreads.frame();
-            BorrowedPermits.release(
-                    semaphore, frame, count, borrower -> frame == null || mayRepay(frame, (Frame) borrower));
+        if (count <= 0 || CurrentThreads.maybe() == null) {
+            return;
+        }
+        Frame frame = CurrentThreads.frame();
+        BorrowedPermits.release(semaphore, frame, count, borrower -> mayRepay(frame, (Frame) borrower, semaphore))
+                .forEach((borrower, repaid) -> {
+                    if (frame != null && outlastsHold((Frame) borrower, frame)) {
+                        try (var _ = frame.segment.loop().lock()) {
+                            frame.resident.whenUndone(() -> lendAgain(semaphore, (Frame) borrower, repaid));
+                        }
+                    }
+                });
+    }
+
+    private static boolean mayRepay(@Nullable Frame releaser, Frame borrower, Semaphore semaphore) {
+        return (releaser != null && releaser.segment == borrower.segment)
+                || !Objects.equals(handlersOf(borrower, semaphore), ALWAYS_RETURNED);
+    }
+
+    private static boolean outlastsHold(Frame borrower, Frame releaser) {
+        return releaser.isInHold()
+                && borrower.segment != releaser.segment
+                && !(borrower.resident == releaser.resident && borrower.isInHold());
+    }
+
+    /** The release that ended the loan is undone. With the loan the count differs from the saved one, so it is put back. */
+    private static void lendAgain(Semaphore semaphore, Frame borrower, int count) {
+        BorrowedPermits.borrow(semaphore, borrower, count);
+        if (handlersOf(borrower, semaphore) == null) {
+            BorrowedPermits.settle(semaphore, borrower);
         }
     }
 
-    /** A hold may be undone, so its release ends no loan that would outlast that. */
-    private static boolean mayRepay(Frame releaser, Frame borrower) {
-        return !releaser.isInHold()
-                || borrower.segment == releaser.segment
-                || (borrower.resident == releaser.resident && borrower.isInHold());
+    /** Null once the frame has begun to settle. For any thread. */
+    private static @Nullable Integer handlersOf(Frame borrower, Semaphore semaphore) {
+        IdentityHashMap<Semaphore, Integer> borrowed = borrower.permits();
+        if (borrowed == null) {
+            return null;
+        }
+        synchronized (borrowed) {
+            return borrowed.get(semaphore);
+        }
     }
 
     /**
@@ -58,11 +105,16 @@ public final class SemaphorePermits {
             return;
         }
         frame.setPermits(null);
-        borrowed.forEach((semaphore, inHandlers) -> {
+        IdentityHashMap<Semaphore, Integer> open;
+        synchronized (borrowed) {
+            open = new IdentityHashMap<>(borrowed);
+            borrowed.clear();
+        }
+        open.forEach((semaphore, handlers) -> {
             int count = BorrowedPermits.settle(semaphore, frame);
             if (count > 0 && !frame.isDead()) {
                 ChangeReports.changing(semaphore);
-            } else if (count > 0 && (inHandlers > 0 || isInState(semaphore, frame))) {
+            } else if (count > 0 && (handlers != NO_HANDLER || isInState(semaphore, frame))) {
                 semaphore.release(count);
             }
         });

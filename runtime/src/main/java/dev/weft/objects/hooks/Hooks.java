@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -299,6 +300,12 @@ public final class Hooks {
 
     /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
     public static void publishing(@Nullable Object via) {
+        if (via instanceof StampedLock lock) {
+            Frame frame = CurrentThreads.frame();
+            if (frame != null) {
+                Constructions.identityIn(frame).using(lock);
+            }
+        }
         if (TaskSignals.any()) {
             TaskSignals.publishing(via);
         }
@@ -418,8 +425,8 @@ public final class Hooks {
 
     // Semaphores
 
-    public static void acquiredPermits(Semaphore semaphore, int count, boolean handlerReleases) {
-        SemaphorePermits.acquired(semaphore, count, handlerReleases);
+    public static void acquiredPermits(Semaphore semaphore, int count, int handlers) {
+        SemaphorePermits.acquired(semaphore, count, handlers);
     }
 
     public static void releasingPermits(Semaphore semaphore, int count) {

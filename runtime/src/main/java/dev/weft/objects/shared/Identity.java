@@ -14,8 +14,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +94,9 @@ public final class Identity {
 
     /** Those that were taken in this body's frames; null for none. Changed under {@link #HOLDS}. */
     private volatile @Nullable List<Hold> holds;
+
+    /** Those that this body's code has used, wherever they lie; null for none. A stamp has no owner, and is not saved. */
+    private volatile @Nullable Set<StampedLock> stampedLocks;
 
     public Identity(SharedType type, Ref ref) {
         this.type = type;
@@ -240,7 +245,24 @@ public final class Identity {
 
     /** Whether a task may refer to the body's objects, or it has something that a load would not bring back. */
     public boolean mustStay() {
-        return spawned || type.hasUnsavedState(Objects.requireNonNull(body));
+        return spawned || type.hasUnsavedState(Objects.requireNonNull(body)) || hasStampOut();
+    }
+
+    public synchronized void using(StampedLock lock) {
+        Set<StampedLock> all =
+                Objects.requireNonNullElseGet(stampedLocks, () -> Collections.newSetFromMap(new WeakHashMap<>()));
+        all.add(lock);
+        stampedLocks = all;
+    }
+
+    private boolean hasStampOut() {
+        Set<StampedLock> all = stampedLocks;
+        if (all == null) {
+            return false;
+        }
+        synchronized (this) {
+            return all.stream().anyMatch(lock -> lock.isWriteLocked() || lock.isReadLocked());
+        }
     }
 
     public void locked(Hold hold) {

@@ -41,7 +41,7 @@ public interface Application {
 
     /**
      * The reply to a request that only reads, from a scratch copy of that state; null if it needs the real body. With {@code
-     * rather}, also where that would be cheaper.
+     * rather}, also where that would be cheaper. The state of an object that does not exist is empty.
      */
     default byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
         return null;

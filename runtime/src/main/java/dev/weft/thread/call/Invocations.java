@@ -14,9 +14,11 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one method on its object's owner: enters the object, calls the application, and leaves and releases. */
 public final class Invocations {
@@ -51,8 +53,10 @@ public final class Invocations {
 
     byte[] invoke(ThreadSegment segment, ResidentObject resident, Route route, byte[] request) {
         try {
-            if (segment.isInsideLoad() && entries.exists(segment, resident)) {
-                byte[] reply = bodies.peek(segment, resident, request);
+            if (segment.isInsideLoad()) {
+                byte[] reply = entries.exists(segment, resident)
+                        ? bodies.peek(segment, resident, request)
+                        : peekAbsent(segment, resident, request);
                 if (reply != null) {
                     return reply;
                 }
@@ -87,6 +91,16 @@ public final class Invocations {
         } finally {
             frames.finish(route);
         }
+    }
+
+    /** A load's call to a deleted key must not make it anew. Null if only the real object can answer. */
+    private byte @Nullable [] peekAbsent(ThreadSegment segment, ResidentObject resident, byte[] request) {
+        try (var _ = segment.loop().lock()) {
+            if (resident.exists() || resident.maker() != null || resident.isDeletedInHold()) {
+                return null;
+            }
+        }
+        return app.peek(resident.ref, Bytes.NONE, request, false);
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */

@@ -122,6 +122,11 @@ public final class Causality {
                 && !(resident.holder() == segment || resident.maker() == segment || resident.saver() == segment);
     }
 
+    /** Undoes what the object has built on a lost record. */
+    void repair(ResidentObject resident) {
+        repair.accept(resident);
+    }
+
     /** A step: done once the segment may run in the object, each having taken on the other's dependencies. */
     public boolean exchangeDeps(ThreadSegment segment, ResidentObject resident) {
         if (resident.isDiscarded()) {

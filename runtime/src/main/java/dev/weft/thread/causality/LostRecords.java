@@ -4,15 +4,17 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.message.Deps;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Fails the threads that have seen a lost record while they wait, sleep, queue or compute (P6). They take no step at
- * which they would notice by themselves.
+ * which they would notice by themselves. It also has their objects repaired, which may make a waiter's condition true.
  *
  * <p>A record is lost only when its term ends, which takes a new view. Heads that were on their way then, or on a member
  * that saw the view later, come in during the following seconds. So each view starts a series of sweeps.
@@ -77,7 +79,18 @@ public final class LostRecords {
         Deps doubtful = saveTracker.doubtfulOf(saveTracker.unsavedOf(segment.deps()));
         if (doubtful.any(saveTracker.lost)) {
             causality.killFor(segment, doubtful);
-        } else if (!doubtful.isEmpty()) {
+            return;
+        }
+        // A waiter has not seen what was written since it began to wait, and nobody else may ever enter its object.
+        ResidentObject resident = Objects.requireNonNullElseGet(
+                segment.monitors.awaited(), () -> Objects.requireNonNull(segment.frame()).resident);
+        Deps there =
+                saveTracker.doubtfulOf(saveTracker.unsavedOf(resident.deps().union(resident.runningDeps())));
+        if (there.any(saveTracker.lost) && !resident.isDiscarded()) {
+            causality.repair(resident);
+        }
+        doubtful = doubtful.union(there);
+        if (!doubtful.isEmpty()) {
             inDoubt.add(segment);
             if (sweeping) {
                 saveTracker.askAbout(doubtful);

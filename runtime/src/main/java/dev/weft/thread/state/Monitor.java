@@ -60,6 +60,9 @@ public abstract class Monitor {
     /** Null until a call without the monitor changes the object during this hold. */
     volatile @Nullable SharedHold sharedHold;
 
+    /** What an undoing of the hold must take back, though no state shows it. Null for nothing. Grows under the lock. */
+    private volatile @Nullable List<Runnable> takeBacks;
+
     private @Nullable ThreadSegment firstQueued;
     private @Nullable ThreadSegment firstWaiter;
     private int queueLength;
@@ -91,7 +94,21 @@ public abstract class Monitor {
     /** The holder has run no code under this hold yet. */
     public final void holdBegun() {
         holdIsExposed = false;
+        forgetTakeBacks();
         holdMovedParts();
+    }
+
+    /** The action runs under the lock if the hold is undone before it is next saved. */
+    public final void whenUndone(Runnable takeBack) {
+        List<Runnable> all = Objects.requireNonNullElseGet(takeBacks, ArrayList::new);
+        all.add(takeBack);
+        takeBacks = all;
+    }
+
+    private void forgetTakeBacks() {
+        if (takeBacks != null) {
+            takeBacks = null; // it is volatile, and the test spares nearly every hold a fence
+        }
     }
 
     /** A holder that has kept a part from before its hold can change that in whatever field it has moved to. */
@@ -117,11 +134,17 @@ public abstract class Monitor {
     /** All that the hold has changed so far is saved. */
     public final void holdSaved() {
         heldTouched = 0;
+        forgetTakeBacks();
     }
 
     /** That thread begins to undo a hold, which is its own unless it constructs the object. */
     public final void beginUndoingHold(ThreadSegment saver) {
         holdIsVoid = holder == saver;
+        List<Runnable> all = takeBacks;
+        if (holdIsVoid && all != null) {
+            takeBacks = null;
+            all.forEach(Runnable::run);
+        }
     }
 
     /** The holder's changes are undone, and it goes on holding. */

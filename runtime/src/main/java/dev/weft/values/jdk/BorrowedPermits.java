@@ -1,6 +1,7 @@
 package dev.weft.values.jdk;
 
 import dev.weft.values.reflect.FieldSlot;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,18 +49,28 @@ public final class BorrowedPermits {
         });
     }
 
-    /** Permits have no owner. Those that the releaser has not borrowed itself, it gives back for those others that pass the test. */
-    public static void release(Semaphore semaphore, @Nullable Object releaser, int count, Predicate<Object> others) {
+    /**
+     * Permits have no owner. Those that the releaser has not borrowed itself, it gives back for those others that pass the
+     * test. Returns how many that was for each.
+     */
+    public static Map<Object, Integer> release(
+            Semaphore semaphore, @Nullable Object releaser, int count, Predicate<Object> others) {
         if (LOANS.isEmpty()) {
-            return;
+            return Map.of();
         }
+        Map<Object, Integer> repaid = new HashMap<>();
         LOANS.computeIfPresent(SYNC.require(semaphore), (_, loans) -> {
             int left = count - (releaser == null ? 0 : loans.end(releaser, count));
             for (Object borrower : left == 0 ? List.of() : List.copyOf(loans.counts.keySet())) {
-                left -= left > 0 && others.test(borrower) ? loans.end(borrower, left) : 0;
+                if (left > 0 && others.test(borrower)) {
+                    int ended = loans.end(borrower, left);
+                    repaid.put(borrower, ended);
+                    left -= ended;
+                }
             }
             return loans.total.get() == 0 ? null : loans;
         });
+        return repaid;
     }
 
     /** Returns how many the borrower still had, which are no longer counted. */

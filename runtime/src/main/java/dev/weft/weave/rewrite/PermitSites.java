@@ -1,16 +1,24 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.PseudoInstruction;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Weaves the calls that take and give back a semaphore's permits; see {@code objects.barrier.SemaphorePermits}. */
 final class PermitSites {
+    private static final String SEMAPHORE = "java/util/concurrent/Semaphore";
     private static final Set<String> METHODS =
             Names.words("acquire acquireUninterruptibly tryAcquire drainPermits release");
 
@@ -19,7 +27,7 @@ final class PermitSites {
     static boolean applies(WovenMethod site, InvokeInstruction call) {
         return call.opcode() == Opcode.INVOKEVIRTUAL
                 && METHODS.contains(call.name().stringValue())
-                && site.owner.hierarchy.isSubtype(call.owner().asInternalName(), "java/util/concurrent/Semaphore");
+                && site.owner.hierarchy.isSubtype(call.owner().asInternalName(), SEMAPHORE);
     }
 
     /** Writes the call too. No other hook may come between it and this one, since the thread could stop there. */
@@ -47,23 +55,50 @@ final class PermitSites {
             if (TypeKind.from(type.returnType()).asLoadable() == TypeKind.INT) {
                 site.code.dup().iload(count).imul().istore(count);
             }
-            site.code.aload(semaphore).iload(count).loadConstant(handlerReleases(site) ? 1 : 0);
+            site.code.aload(semaphore).iload(count).loadConstant(returnOf(site, call));
             site.hook("acquiredPermits");
         }
     }
 
-    private static boolean handlerReleases(WovenMethod site) {
+    /** What the method's handlers do about the permits that this call takes. */
+    private static int returnOf(WovenMethod site, InvokeInstruction acquire) {
+        int taken = site.listing.elements.indexOf(acquire);
+        String field = fieldBefore(site, taken);
+        int most = SemaphorePermits.NO_HANDLER;
         for (var range : site.listing.catches) {
+            boolean always = range.catchType().isEmpty() && site.listing.position(range.tryEnd()) > taken;
             for (int i = site.listing.position(range.handler());
                     i < site.listing.size() && !(site.listing.at(i) instanceof ThrowInstruction);
                     i++) {
+                always &= !(site.listing.at(i) instanceof BranchInstruction);
                 if (site.listing.at(i) instanceof InvokeInstruction call
                         && call.name().equalsString("release")
                         && applies(site, call)) {
-                    return true;
+                    boolean surely = always && field != null && field.equals(fieldBefore(site, i));
+                    most = Math.max(most, surely ? SemaphorePermits.ALWAYS_RETURNED : SemaphorePermits.HANDLER);
                 }
             }
         }
-        return false;
+        return most;
+    }
+
+    /** The field from which the call at this index has its receiver, if only plain loads of arguments lie between. */
+    private static @Nullable String fieldBefore(WovenMethod site, int call) {
+        for (int i = call - 1; i >= 0; i--) {
+            switch (site.listing.at(i)) {
+                case FieldInstruction read
+                when read.typeSymbol().isClassOrInterface()
+                        && site.owner.hierarchy.isSubtype(Names.of(read.typeSymbol()), SEMAPHORE) -> {
+                    return read.owner().name() + "." + read.name();
+                }
+                case LoadInstruction load when load.typeKind() != TypeKind.REFERENCE -> {}
+                case ConstantInstruction _, PseudoInstruction _ -> {}
+                case FieldInstruction read when read.opcode() == Opcode.GETSTATIC -> {}
+                case null, default -> {
+                    return null;
+                }
+            }
+        }
+        return null;
     }
 }

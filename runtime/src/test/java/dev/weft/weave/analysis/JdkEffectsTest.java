@@ -100,7 +100,8 @@ class JdkEffectsTest {
         samples()
                 .forEach(
                         sample -> publicTypes(sample.getClass()).distinct().forEach(type -> callReaders(sample, type)));
-        assertThat(writers).isEmpty();
+        // Any thread may wait at a barrier. If that breaks it, the comparison at its call's end saves the change.
+        assertThat(writers).containsExactly("CyclicBarrier.await");
         assertThat(completed).isGreaterThan(10_000);
     }
 

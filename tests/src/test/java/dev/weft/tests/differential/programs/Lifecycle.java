@@ -1,13 +1,18 @@
 package dev.weft.tests.differential.programs;
 
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Making, listing, placing and deleting objects. */
@@ -48,6 +53,118 @@ public final class Lifecycle {
         String before = note.append("a");
         Weft.delete(Note.class, run.key(0));
         return before + note.append("b") + (note == run.get(Note.class)) + Weft.exists(Note.class, run.key(0));
+    }
+
+    @Shared
+    static class Customer {
+        private final List<String> roles = new ArrayList<>(List.of("buyer"));
+
+        @Override
+        public int hashCode() {
+            return Objects.hash(Weft.keyOf(this), roles.getFirst());
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return this == other;
+        }
+    }
+
+    /** Its constructor has an effect, and its hash does not depend on it. */
+    @Shared
+    static class Supplier {
+        Supplier() {
+            Thread.yield();
+        }
+
+        @Override
+        public int hashCode() {
+            return Weft.keyOf(this).hashCode();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return this == other;
+        }
+    }
+
+    @Shared
+    static class Book {
+        private final Set<Object> partners = new HashSet<>();
+
+        synchronized void add(Object partner) {
+            partners.add(partner);
+        }
+
+        synchronized int size() {
+            return partners.size();
+        }
+
+        synchronized boolean remove(Object partner) {
+            return partners.remove(partner);
+        }
+    }
+
+    /** core3/07. The book is idle between its calls, so each loads it. */
+    public static Object aLoadDoesNotMakeADeletedKeyAnew(Run run) {
+        List<Object> seen = new ArrayList<>();
+        for (Class<?> type : List.of(Customer.class, Supplier.class)) {
+            Book book = run.fresh(Book.class, seen.size());
+            Object partner = run.get(type);
+            book.add(partner);
+            Weft.delete(type, run.key(0));
+            seen.addAll(List.of(book.size(), Weft.exists(type, run.key(0)), book.remove(partner)));
+        }
+        return seen;
+    }
+
+    @Shared
+    static class Agent {
+        private final long since = System.nanoTime();
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(since);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return this == other;
+        }
+    }
+
+    @KnownBug(value = "core3/07", racy = true) // the book may stay in the heap
+    public static Object aLoadDoesNotRunADeletedKeysConstructor(Run run) {
+        Book book = run.fresh(Book.class, 0);
+        book.add(run.get(Agent.class));
+        Weft.delete(Agent.class, run.key(0));
+        return List.of(book.size(), Weft.exists(Agent.class, run.key(0)));
+    }
+
+    @Shared
+    static class Login {
+        private String user = "";
+
+        synchronized void restart(String name, boolean assignsAgain) {
+            user = name;
+            Weft.delete(Login.class, Weft.keyOf(this));
+            if (assignsAgain) {
+                user = name;
+            }
+        }
+    }
+
+    /** core3/06 */
+    @Differs({"refused: ", "which then changed Login.user"})
+    public static Object anAssignmentAfterDeletingIsRefusedEvenIfItGivesTheOldValue(Run run) {
+        Login login = run.get(Login.class);
+        login.restart("ann", false);
+        try {
+            login.restart("ann", true);
+            return "returned";
+        } catch (RefusedError e) {
+            return "refused: " + e.getMessage();
+        }
     }
 
     public static Object anObjectDeletesItself(Run run) {

@@ -222,6 +222,28 @@ public final class Locks {
         return guarded.value;
     }
 
+    @Shared
+    static class Stripes {
+        private final Map<String, StampedLock> locks = new ConcurrentHashMap<>();
+
+        long tryLock(String name) {
+            return locks.computeIfAbsent(name, _ -> new StampedLock()).tryWriteLock();
+        }
+
+        void unlock(String name, long stamp) {
+            locks.get(name).unlockWrite(stamp);
+        }
+    }
+
+    /** core3/05 */
+    public static Object aStampedLockInAPartExcludesWhileItsObjectIsIdle(Run run) {
+        Stripes stripes = run.get(Stripes.class);
+        long stamp = stripes.tryLock("north");
+        long second = stripes.tryLock("north");
+        stripes.unlock("north", stamp);
+        return List.of(stamp != 0, second);
+    }
+
     public static Object aSemaphoreIsReleasedByAnotherThread(Run run) throws Exception {
         Guarded guarded = run.get(Guarded.class);
         Run.together(6, () -> {

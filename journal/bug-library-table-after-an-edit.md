@@ -1,6 +1,6 @@
 # A library's table lost its keys after an edit of hashCode or compareTo
 
-Find `tools/02`, by a model's test.
+Finds `tools/02` and `connect3/10`, by models' tests. The second was a multiset, which is neither a set nor a map.
 
 **How it showed.** After an edit of only `Lane.hashCode`, an `ImmutableMap` missed its keys, with no error. After a change of the key's fields the state was refused.
 

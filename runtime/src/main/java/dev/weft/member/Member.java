@@ -82,6 +82,7 @@ public final class Member implements AutoCloseable {
             return space.application();
         });
         layers.desk().consult(threads.witness());
+        membership.listen(new ClassLists(membership, layers.links(), known));
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

@@ -7,15 +7,21 @@ import dev.weft.config.PrivateFiles;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Threads;
 import dev.weft.values.naming.FormerNames;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  * a class that is gone still has objects, no object of a class that has come since is made, for it would start afresh
  * where its caller expects the saved one.
  *
- * <p>Invariant: the list has every class that the node has run with, but for those found to be gone and empty.
+ * <p>Invariant: the list has every class that the node has run with, but for those found to be gone and empty. A node that
+ * has missed a release, or began on an empty folder, learns the rest from the other nodes' lists.
  */
 public final class KnownClasses {
-    public static final KnownClasses NONE = new KnownClasses(null, Map.of(), Map.of());
+    public static final KnownClasses NONE =
+            new KnownClasses(null, ClassLoader.getPlatformClassLoader(), Map.of(), Map.of());
 
     private static final String FILE = "classes";
 
@@ -36,6 +44,14 @@ public final class KnownClasses {
     private static final String IN_DOUBT = "?";
 
     private final @Nullable Path file;
+    private final ClassLoader loader;
+    private final boolean beganEmpty;
+
+    /** What another node has listed, and which of those classes it does not have. */
+    private record Told(Map<String, Boolean> listed, Set<String> gone) {}
+
+    /** Each stays here until it has been taken into account. */
+    private final Queue<Told> told = new ConcurrentLinkedQueue<>();
 
     /** Each stored name, and whether its class needs no check. Replaced, never changed. */
     private volatile Map<String, Boolean> listed;
@@ -43,7 +59,10 @@ public final class KnownClasses {
     /** The listed names that no class is stored under, each with the class name that it stands for today. The same. */
     private volatile Map<String, String> gone;
 
-    private KnownClasses(@Nullable Path file, Map<String, Boolean> listed, Map<String, String> gone) {
+    private KnownClasses(
+            @Nullable Path file, ClassLoader loader, Map<String, Boolean> listed, Map<String, String> gone) {
+        this.loader = loader;
+        this.beganEmpty = listed.isEmpty();
         this.file = file;
         this.listed = listed;
         this.gone = gone;
@@ -62,7 +81,7 @@ public final class KnownClasses {
             }
         }
         storedNames.forEach(name -> now.merge(name, gone.isEmpty(), Boolean::logicalOr));
-        KnownClasses known = new KnownClasses(file, before, gone);
+        KnownClasses known = new KnownClasses(file, loader, before, gone);
         known.list(now);
         return known;
     }
@@ -91,6 +110,63 @@ public final class KnownClasses {
         }
     }
 
+    /** Writes the list for another node's {@link #hear}. Never blocks. */
+    public void tell(Out out) {
+        Map<String, String> missing = gone;
+        listed.forEach((name, isChecked) -> out.string(name).bool(isChecked).bool(missing.containsKey(name)));
+    }
+
+    /** Never blocks. Returns whether there is something to {@link #learn}, which no later check gets ahead of. */
+    public boolean hear(In in) {
+        Told other = new Told(new TreeMap<>(), new HashSet<>());
+        while (in.remaining() > 0) {
+            String name = in.string();
+            other.listed.put(name, in.bool());
+            if (in.bool()) {
+                other.gone.add(name);
+            }
+        }
+        return file != null && !listed.keySet().containsAll(other.listed.keySet()) && told.add(other);
+    }
+
+    /** May load classes and write the file. */
+    public void learn() {
+        if (!told.isEmpty()) {
+            synchronized (this) {
+                for (Told other; (other = told.peek()) != null; told.remove()) {
+                    learn(other);
+                }
+            }
+        }
+    }
+
+    /**
+     * A class that the other node names, and this one lacks, is gone. A class of this node's may be its heir, unless the other has
+     * the two side by side, has checked it, or has lost it too. A node that only has more classes may just be newer.
+     */
+    private void learn(Told other) {
+        SortedMap<String, Boolean> now = new TreeMap<>(listed);
+        Map<String, String> nowGone = new TreeMap<>(gone);
+        for (String name : other.listed.keySet()) {
+            if (listed.containsKey(name) || isStoredName(name, loader)) {
+                continue;
+            }
+            boolean isGoneThere = other.gone.contains(name);
+            List<String> heirs = listed.keySet().stream()
+                    .filter(own -> !gone.containsKey(own) && !other.gone.contains(own))
+                    .filter(own ->
+                            isGoneThere ? !other.listed.getOrDefault(own, false) : !other.listed.containsKey(own))
+                    .toList();
+            if (beganEmpty || isGoneThere || !heirs.isEmpty()) {
+                nowGone.put(name, FormerNames.current(loader, name));
+                now.put(name, false);
+                heirs.forEach(own -> now.put(own, false));
+            }
+        }
+        list(now);
+        gone = nowGone;
+    }
+
     /** Called before an object is constructed. Asks every shard, but only after a class has gone and another come. */
     void requireNoOrphans(SharedType type, Threads threads) {
         requireNoOrphans(type.type, type.storedName, name -> threads.refs(name).size());
@@ -116,6 +192,7 @@ public final class KnownClasses {
 
     /** Called before an object is loaded too. A class that is given another's name must not lose sight of its own objects. */
     void requireOneName(Class<?> type, ToIntFunction<String> objectsOf) {
+        learn();
         for (var entry : gone.entrySet()) {
             if (entry.getValue().equals(type.getName())) {
                 int objects = objectsOf.applyAsInt(entry.getKey());

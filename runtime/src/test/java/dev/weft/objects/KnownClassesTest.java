@@ -1,12 +1,15 @@
 package dev.weft.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
 import dev.weft.RenamedFrom;
 import dev.weft.Shared;
 import dev.weft.values.naming.FormerNames;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +37,21 @@ class KnownClassesTest {
     @TempDir
     Path folder;
 
+    @TempDir
+    Path emptyFolder;
+
     private KnownClasses start(Class<?>... classes) {
+        return start(folder, classes);
+    }
+
+    private static KnownClasses told(KnownClasses node, KnownClasses other) {
+        Out list = new Out();
+        other.tell(list);
+        node.hear(new In(list.toBytes()));
+        return node;
+    }
+
+    private KnownClasses start(Path folder, Class<?>... classes) {
         ClassLoader release = new ClassLoader(getClass().getClassLoader()) {
             @Override
             protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
@@ -61,6 +78,25 @@ class KnownClassesTest {
         assertThatThrownBy(() -> construct(node, Journal.class, Ledger.class))
                 .isInstanceOf(RefusedError.class)
                 .hasMessageContaining("Ledger is gone");
+    }
+
+    @Test
+    void aNodeOnAnEmptyFolderLearnsOfARenameFromAnOlderOrANewerNode() throws IOException {
+        for (KnownClasses other : List.of(start(Unused.class, Ledger.class), start(Unused.class, Journal.class))) {
+            Files.deleteIfExists(emptyFolder.resolve("classes"));
+            KnownClasses node = told(start(emptyFolder, Unused.class, Journal.class), other);
+            construct(node, Unused.class, Ledger.class);
+            for (KnownClasses same : List.of(node, start(emptyFolder, Unused.class, Journal.class))) {
+                assertThatThrownBy(() -> construct(same, Journal.class, Ledger.class))
+                        .hasMessageContaining("Ledger is gone");
+            }
+        }
+    }
+
+    @Test
+    void aClassThatAnotherNodeHasBesideOursIsNoRename() {
+        KnownClasses node = told(start(emptyFolder, Journal.class), start(Ledger.class, Journal.class));
+        assertThatCode(() -> construct(node, Journal.class, Ledger.class)).doesNotThrowAnyException();
     }
 
     @Test

@@ -43,7 +43,10 @@ class MisreadingTest {
                 dir.resolve("Body.java"),
                 "import java.util.*; import java.util.function.*; enum Far { AIR, SEA } public class Body {"
                         + " interface Op<T> extends Function<T, Object>, java.io.Serializable {} " + members + " }");
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
+        Path scala = Files.writeString(
+                dir.resolve("EnumValue.java"), "package scala.runtime; public interface EnumValue {}");
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-proc:none", "-d", dir.toString(), source.toString(), scala.toString()))
                 .isZero();
         ClassLoader loader =
                 new URLClassLoader(new URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
@@ -124,6 +127,101 @@ class MisreadingTest {
                         + " Op<Integer> saved = fee();";
         assertThat(opened(rates.replace("RATE", "2"), rates.replace("RATE", "3"), "saved.apply(1)"))
                 .isEqualTo("3");
+    }
+
+    private void refusedInACall(String sender, String receiver) throws Exception {
+        Version from = version(sender);
+        byte[] call = from.codecs.bytes(from.type.getField("code").get(null));
+        assertThat(version(sender + " int added;").codecs.read(call)).hasSize(1);
+        Version to = version(receiver);
+        assertThatThrownBy(() -> to.codecs.read(call), sender).isInstanceOf(RefusedError.class);
+    }
+
+    /** Shows connect3/02, with the names that Kotlin's and Scala's compilers give. */
+    @Test
+    void otherLanguagesLambdasGoByTheirCode() throws Exception {
+        for (String name : new String[] {"choose$lambda$#", "choose$$anonfun$#", "$anonfun$choose$#"}) {
+            String first = "static Object " + name.replace("#", "1") + "(Integer x) { return RULE; }";
+            String second = "static Object " + name.replace("#", "2") + "(Integer x) { return x / 2; }";
+            String use =
+                    "public static Op<Integer> code = Body::" + name.replace("#", "1") + "; Op<Integer> saved = code;";
+            String before = first.replace("RULE", "x / 2") + use;
+            assertThat(opened(before, first.replace("RULE", "0") + second + use, "saved.apply(100)"))
+                    .isEqualTo("50");
+            assertThat(opened(before, first.replace("RULE", "x / 4") + use, "saved.apply(100)"))
+                    .isEqualTo("25");
+            refusedInACall(before, first.replace("RULE", "x / 4") + use);
+        }
+    }
+
+    /** Kotlin's {@code object :} expression in the method {@code choose} is the class {@code choose$1}. */
+    @Test
+    void soDoTheirAnonymousClasses() throws Exception {
+        String rule =
+                "static class choose$%d implements IntUnaryOperator { public int applyAsInt(int x) { return %s; } }";
+        String use = "IntUnaryOperator saved = new choose$1();";
+        assertThat(opened(
+                        rule.formatted(1, "x / 2") + use,
+                        rule.formatted(1, "0") + rule.formatted(2, "x / 2") + use,
+                        "saved.applyAsInt(100)"))
+                .isEqualTo("50");
+    }
+
+    /** Shows connect3/06. */
+    @Test
+    void anEditOfAHandlerOrOfAClassInsideALambdaCounts() throws Exception {
+        String parse = "try { return Integer.parseInt(x); } catch (Error e) { return 0; }";
+        for (String code : new String[] {
+            "x -> { " + parse + " }",
+            "new Op<>() { public Object apply(String x) { " + parse + " } }",
+            "x -> new Object() { public String toString() { return \"Error\"; } }"
+        }) {
+            String members = "public static Op<String> code = " + code + ";";
+            refusedInACall(members, members.replace("Error", "RuntimeException"));
+        }
+    }
+
+    @Test
+    void aSavedLambdaStillOpensAfterAnEditOfAClassInsideIt() throws Exception {
+        String before = "Op<String> saved = List.<Op<String>>of(x -> 1, x -> new Object() {"
+                + " public String toString() { return \"old\"; } }).getLast();";
+        assertThat(opened(before, before.replace("old", "new"), "saved.apply(null)"))
+                .isEqualTo("new");
+    }
+
+    /** Shows connect3/07, with what Scala makes of an enum. */
+    @Test
+    void aCaseOfScalasEnumGoesByItsName() throws Exception {
+        String status = """
+                static class Status implements scala.runtime.EnumValue, java.io.Serializable {
+                    final int ordinal; final String name;
+                    Status(int ordinal, String name) { this.ordinal = ordinal; this.name = name; }
+                    Object readResolve() { return ALL[ordinal]; }
+                }
+                static Status make(String name) { return new Status(List.of(ORDER).indexOf(name), name); }
+                static final Status PAID = make("paid"), BOOKED = make("booked");
+                static final Status[] ALL = PAID.ordinal == 0 ? new Status[] {PAID, BOOKED} : new Status[] {BOOKED, PAID};
+                Status saved = PAID;
+                """;
+        assertThat(opened(
+                        status.replace("ORDER", "\"booked\", \"paid\""),
+                        status.replace("ORDER", "\"paid\", \"booked\""),
+                        "saved.name"))
+                .isEqualTo("paid");
+    }
+
+    /** Shows connect3/03, with what Scala makes of its empty Vector. */
+    @Test
+    void anObjectOfScalasThatEqualsOnlyItselfStaysItself() throws Exception {
+        String vector = """
+                static class Vector0$ {
+                    static final Vector0$ MODULE$ = new Vector0$();
+                    final Object[] prefix = {};
+                    public boolean equals(Object other) { return other != null && other == this; }
+                }
+                Object saved = Vector0$.MODULE$;
+                """;
+        assertThat(opened(vector, vector, "saved.equals(Vector0$.MODULE$)")).isEqualTo("true");
     }
 
     /** Shows tools/07. */

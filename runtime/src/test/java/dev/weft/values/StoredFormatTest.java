@@ -3,6 +3,7 @@ package dev.weft.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.values.format.TypeLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -87,7 +88,10 @@ class StoredFormatTest {
 
     @Test
     void whatIsHashedForAConstantKeepsVersionOne() {
-        assertThat(codecs.graphs.encodeForStoredHash(1).bytes()).startsWith(1);
+        assertThat(codecs.graphs
+                        .encodeForStoredHash(1, TypeLayout::asFirstWritten)
+                        .bytes())
+                .startsWith(1);
         assertThat(codecs.contents(1)).startsWith(1);
     }
 }

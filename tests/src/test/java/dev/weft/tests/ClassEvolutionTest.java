@@ -24,6 +24,7 @@ class ClassEvolutionTest {
 
                 public static void main(String[] args) {
                     for (Class<?> type : List.of(Grown.class, Narrowed.class, Renamed.class, Built.class, Coded.class, MOVED.class)) {
+                        if (args.length > 0 && type != MOVED.class) continue;
                         try {
                             Runnable object = (Runnable) Weft.get(type, "k");
                             object.run();
@@ -135,6 +136,15 @@ class ClassEvolutionTest {
 
             cluster.restart(compile("declared", OLD, "Counter", "@RenamedFrom(\"App$Tally\")"));
             assertThat(run(cluster)).contains("old 3 nn 2 [3, 2, 1]", "total 2", "stock 2", "visits 2 [k]");
+
+            // Nodes that began on empty folders take over every shard.
+            cluster.restart(compile("undeclared", OLD, "Counter", ""));
+            cluster.local().addNodes(3);
+            Command.weft("drain", "node-1", "node-2", "node-3", "--dir", cluster.dir())
+                    .awaitSuccess();
+            try (Command client = Command.start(cluster.local().client("client", "App", "moved"))) {
+                assertThat(client.awaitSuccess()).containsPattern("App.Counter is new, and App.Tally is gone");
+            }
         }
     }
 

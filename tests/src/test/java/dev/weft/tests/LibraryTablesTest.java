@@ -1,7 +1,10 @@
 package dev.weft.tests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.ImmutableListMultimap;
@@ -15,6 +18,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.weft.RefusedError;
 import dev.weft.tests.harness.KnownBug;
@@ -35,6 +39,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.collections.impl.map.mutable.UnifiedMap;
 import org.eclipse.collections.impl.set.mutable.UnifiedSet;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +147,35 @@ class LibraryTablesTest {
             }
         }
         assertThat(wrong).isEmpty();
+    }
+
+    enum Stage {
+        BOOKED,
+        LOADED
+    }
+
+    /** Shows connect3/10. Swapping the saved names does what swapping the constants would. */
+    @Test
+    void aMultisetOfEnumsIsNotMisread() {
+        for (Multiset<Stage> counts :
+                List.<Multiset<Stage>>of(TreeMultiset.create(), EnumMultiset.create(Stage.class))) {
+            counts.add(Stage.BOOKED, 1);
+            counts.add(Stage.LOADED, 20);
+            Holder holder = new Holder();
+            holder.held = counts;
+            byte[] state = new String(values.save(holder), ISO_8859_1)
+                    .replace("BOOKED", "######")
+                    .replace("LOADED", "BOOKED")
+                    .replace("######", "LOADED")
+                    .getBytes(ISO_8859_1);
+            if (counts instanceof EnumMultiset) {
+                assertThatThrownBy(() -> values.load(holder, state)).hasMessageContaining("does not find its key");
+            } else {
+                values.load(holder, state);
+                assertThat(Stream.of(Stage.values()).map(((Multiset<?>) holder.held)::count))
+                        .containsExactly(20, 1);
+            }
+        }
     }
 
     @Test

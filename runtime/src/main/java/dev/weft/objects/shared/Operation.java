@@ -1,15 +1,14 @@
 package dev.weft.objects.shared;
 
 import dev.weft.inspect.MethodName;
-import dev.weft.model.Ref;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.bytecode.Fingerprints;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that can be asked of a shared object: a method, or the reading or writing of a field. */
@@ -41,8 +40,7 @@ public final class Operation {
     private @Nullable MethodHandle handle;
 
     Operation(Class<?> shared, java.lang.reflect.Member member, boolean writes, String wireName) {
-        byte[] bytes = wireName.getBytes(StandardCharsets.UTF_8);
-        this.id = Ref.hash(bytes, 0, bytes.length);
+        this.id = Fingerprints.hash(wireName);
         this.member = member;
         this.writes = writes;
         this.name = member.getDeclaringClass().getName() + "." + member.getName();

@@ -90,7 +90,9 @@ public final class SharedType {
         List.copyOf(line).reversed().forEach(owner -> addInterfaces(owner, interfaces));
         // Whatever overrides a method comes before it.
         line.addAll(List.copyOf(interfaces).reversed());
-        line.forEach(this::addMembers);
+        OperationNames names = new OperationNames(type);
+        line.forEach(owner -> addMembers(owner, names));
+        names.addTo(byKey, byId);
         mayReachItself =
                 byKey.values().stream().anyMatch(operation -> !operation.isMethod() && !isFlat(operation.fieldType()));
         hasParts = byKey.values().stream().anyMatch(Operation::mayHoldParts);
@@ -145,7 +147,7 @@ public final class SharedType {
         }
     }
 
-    private void addMembers(Class<?> owner) {
+    private void addMembers(Class<?> owner, OperationNames names) {
         String internal = owner.getName().replace('.', '/');
         for (Method method : owner.getDeclaredMethods()) {
             // A bridge overrides too: a caller whose class lacks it must reach it, and not the method that it
@@ -154,14 +156,14 @@ public final class SharedType {
                 String signature = method.getName()
                         + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                                 .descriptorString();
-                add(Operation.methodKey(internal, signature), method, false, signature);
+                names.add(Operation.methodKey(internal, signature), method, false, signature);
             }
         }
         for (Field field : owner.getDeclaredFields()) {
             if (!Modifier.isStatic(field.getModifiers()) && field.getType() != Identity.class) {
                 String signature = field.getName() + ":" + field.getType().descriptorString();
-                add(Operation.getterKey(internal, field.getName()), field, false, signature);
-                add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
+                names.add(Operation.getterKey(internal, field.getName()), field, false, signature);
+                names.add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
                 if (Modifier.isTransient(field.getModifiers())) {
                     field.setAccessible(true);
                     transients.add(field);
@@ -171,17 +173,6 @@ public final class SharedType {
                 }
             }
         }
-    }
-
-    /** Only an overridden or hidden member has its class in its ID, so members may move between superclasses. */
-    private void add(String key, java.lang.reflect.Member member, boolean writes, String signature) {
-        Operation operation = new Operation(type, member, writes, signature);
-        if (byId.containsKey(operation.id)) {
-            operation = new Operation(
-                    type, member, writes, member.getDeclaringClass().getName() + "." + signature);
-        }
-        byId.put(operation.id, operation);
-        byKey.put(key.intern(), operation);
     }
 
     public Operation operation(String key) {

@@ -102,7 +102,7 @@ public final class Fingerprints {
         return Ref.hash(bytes, 0, bytes.length);
     }
 
-    private static String describe(Instruction instruction, ClassModel owner) {
+    static String describe(Instruction instruction, ClassModel owner) {
         String opcode = instruction.opcode().bytecode() + " ";
         return switch (instruction) {
             case ConstantInstruction constant -> describe(constant.constantValue(), owner);
@@ -126,7 +126,7 @@ public final class Fingerprints {
                 + member.type().stringValue();
     }
 
-    private static String describe(ConstantDesc constant, ClassModel owner) {
+    static String describe(ConstantDesc constant, ClassModel owner) {
         return switch (constant) {
             case DirectMethodHandleDesc handle
             when handle.methodName().startsWith(LAMBDA_PREFIX) ->

@@ -120,7 +120,7 @@ final class ImmutableConstants {
             return name + "empty"; // its fields may cache views
         }
         boolean compared = IdentityComparisons.isCompared(field.getDeclaringClass(), field.getName());
-        EncodedValue encoded = graphs.encodeForStoredHash(value);
+        EncodedValue encoded = graphs.encodeForStoredHash(value, TypeLayout::asFirstWritten);
         byte[] bytes = encoded.bytes();
         if (bytes == null
                 || !encoded.objects().stream().allMatch(part -> isFixed(codecs.of(part.getClass()), compared))) {

@@ -163,13 +163,19 @@ final class Sentinels implements ConstantFinder {
 
     private TypeCodec codec(Field field, Object value) {
         ObjectCodec plain = (ObjectCodec) codecs.of(value.getClass());
-        if (plain.slots().isEmpty() || ConstantOrigins.isLiteral(field)) {
+        if (plain.slots().isEmpty() || isEnumCase(value) || ConstantOrigins.isLiteral(field)) {
             return byName(field, Bytes.NONE);
         }
         // A lambda or a numbered class needs the origin for itself, so its contents follow its name.
         return plain.layout().origin().isEmpty()
                 ? plain.withOrigin(originOf(field, value))
                 : byName(field, contentsOf(value));
+    }
+
+    /** One of Scala's goes by its name, as Java's do. A copy would resolve itself by its ordinal, which an edit may shift. */
+    private static boolean isEnumCase(Object value) {
+        return Arrays.stream(value.getClass().getInterfaces())
+                .anyMatch(type -> type.getName().equals("scala.runtime.EnumValue"));
     }
 
     private String originOf(Field field, Object value) {
@@ -179,7 +185,8 @@ final class Sentinels implements ConstantFinder {
     }
 
     private byte[] contentsOf(Object value) {
-        return Objects.requireNonNullElse(contents.encode(value).bytes(), Bytes.NONE);
+        return Objects.requireNonNullElse(
+                contents.encodeForStoredHash(value, TypeLayout::asInFormat1).bytes(), Bytes.NONE);
     }
 
     private TypeCodec byName(Field field, byte[] inFull) {
@@ -201,7 +208,7 @@ final class Sentinels implements ConstantFinder {
         }
         Field field = find(words[1], words[2]);
         Object constant = Objects.requireNonNull(maybeValue(field));
-        return saved.origin().equals(originOf(field, constant))
+        return isEnumCase(constant) || saved.origin().equals(originOf(field, constant))
                 ? new ImmutableConstants.Reading(saved, constant)
                 : null;
     }
@@ -209,7 +216,7 @@ final class Sentinels implements ConstantFinder {
     private Object read(In head) {
         Object constant = Objects.requireNonNull(maybeValue(find(head.string(), head.string())));
         byte[] inFull = head.raw(head.remaining());
-        return inFull.length == 0 || Arrays.equals(inFull, contentsOf(constant))
+        return inFull.length == 0 || isEnumCase(constant) || Arrays.equals(inFull, contentsOf(constant))
                 ? constant
                 : Objects.requireNonNull(contents.readValues(new In(inFull))[0]);
     }

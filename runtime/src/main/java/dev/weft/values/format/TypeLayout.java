@@ -21,6 +21,12 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
     /** How many words a lambda's origin had in 0.2.0. */
     public static final int FIRST_LAMBDA_WORDS = 12;
 
+    /** How many it had in 0.3.0. */
+    public static final int FORMAT_1_LAMBDA_WORDS = 14;
+
+    /** Begins each line of a numbered class's origin that format 1 does not have. */
+    public static final String LATER_MARK = "+";
+
     private static final int CARRIED = 0x80;
 
     /** How a type's values are written. The ordinals are part of the stored format. */
@@ -115,11 +121,25 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
         return base.contains("<") && other.base.contains("<") && !base.equals(other.base);
     }
 
-    /** Without the type arguments, the code and the last words of a lambda's origin, which 0.2.0 did not write. */
+    /** As 0.3.0 wrote it. That took a lambda of Kotlin's or Scala's, which has no fingerprint, for a method reference. */
+    public TypeLayout asInFormat1() {
+        List<String> lines = new ArrayList<>(List.of(origin.split("\n", -1)));
+        if (form == Form.LAMBDA && lines.size() > FORMAT_1_LAMBDA_WORDS) {
+            lines.subList(FORMAT_1_LAMBDA_WORDS, lines.size()).clear();
+            if (lines.get(10).equals("0")) {
+                lines.set(11, "false");
+                lines.set(13, "0");
+            }
+        }
+        lines.removeIf(line -> form == Form.OBJECT && line.startsWith(LATER_MARK));
+        return new TypeLayout(form, name, String.join("\n", lines), base, fields);
+    }
+
+    /** As 0.2.0 wrote it, which is also without the type arguments and the last words of a lambda's origin. */
     public TypeLayout asFirstWritten() {
-        String first = form == Form.LAMBDA
-                ? Stream.of(origin.split("\n", -1)).limit(FIRST_LAMBDA_WORDS).collect(Collectors.joining("\n"))
-                : origin;
+        String first = Stream.of(asInFormat1().origin.split("\n", -1))
+                .limit(form == Form.LAMBDA ? FIRST_LAMBDA_WORDS : Long.MAX_VALUE)
+                .collect(Collectors.joining("\n"));
         return new TypeLayout(form, name, first, jdkBase(), fields);
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
+import dev.weft.values.format.TypeLayout;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
@@ -8,6 +9,7 @@ import dev.weft.wire.Out;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads whole graphs by walking them. Safe for many threads. */
@@ -89,10 +91,10 @@ public final class GraphCodec {
         return encode(value, hashes, newWriter(numbering, null), numbering);
     }
 
-    /** Bytes that are the same in every release, since saved states have their hash. */
-    public EncodedValue encodeForStoredHash(Object value) {
+    /** Bytes that are the same in every release, since saved states have their hash. The function gives the layouts that it was first taken of. */
+    public EncodedValue encodeForStoredHash(Object value, UnaryOperator<TypeLayout> layouts) {
         GraphNumbering numbering = new GraphNumbering();
-        return encode(value, GraphWriter.Hashes.NONE, newWriter(numbering, null).withFirstLayouts(), numbering);
+        return encode(value, GraphWriter.Hashes.NONE, newWriter(numbering, null).withLayouts(layouts), numbering);
     }
 
     private static EncodedValue encode(

@@ -8,6 +8,7 @@ import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.Text;
+import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.object.ObjectCodec;
@@ -18,6 +19,7 @@ import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +86,9 @@ final class GraphWriter implements WriteContext {
     private @Nullable List<Object> carried;
     private @Nullable KeyCheck keys;
     private @Nullable List<ObjectCodec> untried;
-    private boolean firstLayouts;
+
+    /** Null to write each layout as it is. */
+    private @Nullable UnaryOperator<TypeLayout> layouts;
 
     GraphWriter(
             GraphCodec graphs,
@@ -360,8 +364,8 @@ final class GraphWriter implements WriteContext {
     }
 
     /** See {@link GraphCodec#encodeForStoredHash}. */
-    GraphWriter withFirstLayouts() {
-        firstLayouts = true;
+    GraphWriter withLayouts(UnaryOperator<TypeLayout> older) {
+        layouts = older;
         return this;
     }
 
@@ -369,7 +373,7 @@ final class GraphWriter implements WriteContext {
         int type = numbering.numberOfType(codec);
         if (type < 0) {
             out.u8(Tag.NEW_TYPE)
-                    .bytes(firstLayouts ? codec.layout().asFirstWritten().toBytes() : codec.descriptor());
+                    .bytes(layouts != null ? layouts.apply(codec.layout()).toBytes() : codec.descriptor());
         } else {
             out.varint((long) Tag.FIRST_TYPE + type);
         }

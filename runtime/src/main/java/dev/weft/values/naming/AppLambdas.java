@@ -3,6 +3,7 @@ package dev.weft.values.naming;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.Jumps;
+import dev.weft.values.bytecode.WholeCode;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Fields;
@@ -22,12 +23,12 @@ import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,21 +36,39 @@ import org.jspecify.annotations.Nullable;
  * Names the class of an application's lambda, and makes such a class again from the name. The weaver makes every lambda
  * serializable, which is how its class can be asked what it was made from. Its captured values are ordinary fields.
  *
- * <p>javac numbers lambda bodies, so an edit can give a saved name to another lambda. A body is therefore found by its
+ * <p>Compilers number lambda bodies, so an edit can give a saved name to another lambda. A body is therefore found by its
  * fingerprint. An edited one is accepted only if it cannot be mistaken: it is its method's only lambda of that
  * signature, before and after, and no two captured values could have swapped places.
  */
 public final class AppLambdas {
-    private static final int WORDS = 14;
+    private static final int WORDS = 15;
 
     private AppLambdas() {}
 
-    /** A body's fingerprint, and a hash of its {@link Jumps}, which is zero if it is unknown. */
-    private record Code(long fingerprint, long jumps) {
-        static final Code NONE = new Code(0, 0);
+    /**
+     * Hashes of a body, each zero if it is unknown. Format 1 has no {@link WholeCode}, and only javac's bodies have a
+     * fingerprint and a hash of their {@link Jumps}.
+     */
+    private record Code(long fingerprint, long jumps, long whole) {
+        static final Code NONE = new Code(0, 0, 0);
+
+        static Code of(MethodModel body, ClassLoader loader) {
+            long whole = WholeCode.of(body, loader);
+            return isOfJavac(body.methodName().stringValue())
+                    ? new Code(
+                            Fingerprints.of(ClassFiles.code(body), body.parent().orElseThrow()),
+                            Fingerprints.hash(Jumps.of(body, loader)),
+                            whole)
+                    : new Code(0, 0, whole);
+        }
+
+        /** They may differ in their handlers, and in the anonymous classes inside them. */
+        boolean isLike(Code today) {
+            return fingerprint == today.fingerprint && (jumps == 0 || jumps == today.jumps);
+        }
 
         boolean matches(Code today) {
-            return fingerprint == today.fingerprint && (jumps == 0 || jumps == today.jumps);
+            return whole == 0 ? isLike(today) : whole == today.whole;
         }
     }
 
@@ -75,7 +94,9 @@ public final class AppLambdas {
 
         static LambdaSite parse(String origin) {
             String[] w = origin.split("\n", -1);
-            if (w.length != WORDS && w.length != TypeLayout.FIRST_LAMBDA_WORDS) {
+            if (w.length != WORDS
+                    && w.length != TypeLayout.FORMAT_1_LAMBDA_WORDS
+                    && w.length != TypeLayout.FIRST_LAMBDA_WORDS) {
                 throw new IllegalArgumentException("malformed input: a lambda of " + w.length + " words");
             }
             return new LambdaSite(
@@ -89,9 +110,12 @@ public final class AppLambdas {
                     w[7],
                     w[8],
                     w[9],
-                    new Code(Long.parseLong(w[10]), w.length == WORDS ? Long.parseLong(w[12]) : 0),
+                    new Code(
+                            Long.parseLong(w[10]),
+                            w.length > 12 ? Long.parseLong(w[12]) : 0,
+                            w.length > 14 ? Long.parseLong(w[14]) : 0),
                     Boolean.parseBoolean(w[11]),
-                    w.length == WORDS ? Integer.parseInt(w[13]) : 1);
+                    w.length > 13 ? Integer.parseInt(w[13]) : 1);
         }
 
         String origin() {
@@ -110,7 +134,8 @@ public final class AppLambdas {
                     Long.toString(code.fingerprint),
                     Boolean.toString(unmistakable),
                     Long.toString(code.jumps),
-                    Integer.toString(twins));
+                    Integer.toString(twins),
+                    Long.toString(code.whole));
         }
     }
 
@@ -154,7 +179,9 @@ public final class AppLambdas {
                 siblings(bodies, name).size() == 1
                         && !NumberedClass.hasLookalike(host)
                         && Set.copyOf(captured).size() == captured.size(),
-                Collections.frequency(bodies.values(), code));
+                (int) bodies.values().stream()
+                        .filter(code.fingerprint == 0 ? code::equals : code::isLike)
+                        .count());
         return new TypeLayout(TypeLayout.Form.LAMBDA, host.getName(), site.origin(), "", List.of());
     }
 
@@ -173,46 +200,69 @@ public final class AppLambdas {
     /** The code of the host's lambda bodies of that signature; none for a method reference. */
     private static Map<String, Code> bodies(Class<?> host, String name, String signature) {
         Map<String, Code> bodies = new TreeMap<>();
-        ClassModel model = name.startsWith(Fingerprints.LAMBDA_PREFIX) ? ClassFiles.maybeOf(host) : null;
+        ClassModel model = WholeCode.isNumbered(name) ? ClassFiles.maybeOf(host) : null;
         if (model != null) {
             for (MethodModel method : model.methods()) {
                 String candidate = method.methodName().stringValue();
-                if (candidate.startsWith(Fingerprints.LAMBDA_PREFIX)
+                if (WholeCode.isNumbered(candidate)
+                        && isOfJavac(candidate) == isOfJavac(name)
                         && method.methodType().equalsString(signature)) {
-                    bodies.put(
-                            candidate,
-                            new Code(
-                                    Fingerprints.of(ClassFiles.code(method), model),
-                                    Fingerprints.hash(Jumps.of(method, host.getClassLoader()))));
+                    bodies.put(candidate, Code.of(method, host.getClassLoader()));
                 }
             }
         }
         return bodies;
     }
 
+    private static boolean isOfJavac(String body) {
+        return body.startsWith(Fingerprints.LAMBDA_PREFIX);
+    }
+
     /** The bodies that were written in the same method as this one. */
     private static List<String> siblings(Map<String, Code> bodies, String name) {
-        String method = name.substring(0, name.indexOf('$', Fingerprints.LAMBDA_PREFIX.length()) + 1);
         return bodies.keySet().stream()
-                .filter(other -> other.startsWith(method))
+                .filter(other -> methodOf(other).equals(methodOf(name)))
                 .toList();
     }
 
-    private static String bodyName(Class<?> host, LambdaSite site) {
-        Map<String, Code> bodies = bodies(host, site.bodyName, site.bodyType);
-        if (site.code.matches(bodies.getOrDefault(site.bodyName, Code.NONE))) {
+    /** Kotlin has {@code method$lambda$0}, and Scala {@code method$$anonfun$1} or {@code $anonfun$method$1}. */
+    private static String methodOf(String body) {
+        return isOfJavac(body)
+                ? body.substring(0, body.indexOf('$', Fingerprints.LAMBDA_PREFIX.length()) + 1)
+                : WholeCode.unnumbered(body).replaceAll("\\$(lambda|anonfun|adapted)|\\$(?=\\$)", "");
+    }
+
+    /** Null unless it is clear which of the bodies that fit is the saved one. */
+    private static @Nullable String maybeAmong(Map<String, Code> bodies, LambdaSite site, Predicate<Code> fits) {
+        List<String> same = bodies.keySet().stream()
+                .filter(name -> fits.test(bodies.getOrDefault(name, Code.NONE)))
+                .toList();
+        if (same.contains(site.bodyName)) {
             return site.bodyName;
         }
-        List<String> same = bodies.keySet().stream()
-                .filter(name -> site.code.matches(bodies.getOrDefault(name, Code.NONE)))
-                .toList();
-        List<String> siblings = siblings(bodies, site.bodyName);
-        List<String> near = same.stream().filter(siblings::contains).toList();
+        List<String> near =
+                same.stream().filter(siblings(bodies, site.bodyName)::contains).toList();
         // If fewer have this code than had it, one that is found elsewhere is not this lambda, moved.
         List<String> found = near.isEmpty() && same.size() >= site.twins ? same : near;
-        if (found.stream().map(bodies::get).distinct().count() == 1) {
-            return found.getFirst();
+        return found.stream().map(bodies::get).distinct().count() == 1 ? found.getFirst() : null;
+    }
+
+    private static String bodyName(Class<?> host, LambdaSite site) {
+        if (site.code.equals(Code.NONE)) {
+            return site.bodyName;
         }
+        Map<String, Code> bodies = bodies(host, site.bodyName, site.bodyType);
+        String found = maybeAmong(bodies, site, site.code::matches);
+        if (found == null
+                && site.code.fingerprint != 0
+                && site.twins == 1
+                && bodies.values().stream().filter(site.code::isLike).count() == 1) {
+            found = maybeAmong(bodies, site, site.code::isLike);
+        }
+        if (found != null) {
+            return found;
+        }
+        List<String> siblings = siblings(bodies, site.bodyName);
         if (site.unmistakable && siblings.size() == 1 && !NumberedClass.hasLookalike(host)) {
             return siblings.getFirst();
         }

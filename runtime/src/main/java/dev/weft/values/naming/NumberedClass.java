@@ -2,6 +2,7 @@ package dev.weft.values.naming;
 
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.WholeCode;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import java.lang.classfile.Attributes;
@@ -10,8 +11,10 @@ import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,12 +26,15 @@ import org.jspecify.annotations.Nullable;
  * another class. The origin therefore ends in marks, from the most exact to the least, and the class is found by the first
  * mark that still fits. An edited class is accepted only if no other fits the same mark, before or after.
  *
- * @param marks hashes of its code, of its place, and of its name without the numbers; each covers those that follow
+ * @param marks hashes of its {@link WholeCode}, of its instructions, of its place, and of its name without the numbers; each
+ *     covers those that follow. Format 1 lacks the first
+ * @param isNamedByJavac each {@code $} in its name follows a class's name. Format 1 has no marks for any other, such as Kotlin's
  */
-public record NumberedClass(String name, List<String> marks) {
+public record NumberedClass(String name, List<String> marks, boolean isNamedByJavac) {
     private static final Pattern NUMBER = Pattern.compile("\\$\\d+");
-    private static final int CODE = 0;
-    private static final int PLACE = 1;
+    private static final int WHOLE = 0;
+    private static final int CODE = 1;
+    private static final int PLACE = 2;
 
     /** Empty for a class whose name the programmer chose. */
     public static String origin(Class<?> type) {
@@ -40,9 +46,10 @@ public record NumberedClass(String name, List<String> marks) {
         }
         List<NumberedClass> family = family(type.getName(), type.getClassLoader());
         for (NumberedClass own : family) {
-            for (int level = CODE; own.name.equals(type.getName()) && level < own.marks.size(); level++) {
-                if (level == CODE || own.isAlone(family, level)) {
-                    origin.append('\n').append(own.marks.get(level));
+            for (int level = WHOLE; own.name.equals(type.getName()) && level < own.marks.size(); level++) {
+                if (level <= CODE || own.isAlone(family, level)) {
+                    origin.append(level > WHOLE && own.isNamedByJavac ? "\n" : "\n" + TypeLayout.LATER_MARK)
+                            .append(own.marks.get(level));
                 }
             }
         }
@@ -60,12 +67,20 @@ public record NumberedClass(String name, List<String> marks) {
     }
 
     private static Optional<String> codeMark(TypeLayout layout) {
-        return layout.origin().lines().skip(1 + CODE).findFirst();
+        return marks(layout).stream().findFirst();
+    }
+
+    private static List<String> marks(TypeLayout layout) {
+        return layout.origin()
+                .lines()
+                .skip(1)
+                .map(line -> line.replace(TypeLayout.LATER_MARK, ""))
+                .toList();
     }
 
     /** Today's name of the saved class. Version 0.1.0 wrote no marks, which leaves only the name to go by. */
     static String find(TypeLayout saved, ClassLoader loader) {
-        List<String> marks = saved.origin().lines().skip(1).toList();
+        List<String> marks = marks(saved);
         List<NumberedClass> family =
                 marks.isEmpty() ? List.of() : family(FormerNames.current(loader, saved.name()), loader);
         if (family.isEmpty()) {
@@ -76,7 +91,7 @@ public record NumberedClass(String name, List<String> marks) {
                     .filter(member -> member.marks.contains(mark))
                     .map(NumberedClass::name)
                     .toList();
-            if (names.size() == 1 || (names.size() > 1 && mark.equals(marks.get(CODE)))) {
+            if (names.size() == 1 || (names.size() > 1 && mark.equals(marks.getFirst()))) {
                 return names.contains(saved.name()) ? saved.name() : names.getFirst();
             }
         }
@@ -101,21 +116,33 @@ public record NumberedClass(String name, List<String> marks) {
         if (loader != null && NUMBER.matcher(name).find()) {
             String internal = name.replace('.', '/');
             String outermost = internal.substring(0, internal.indexOf('$'));
-            addFamily(outermost, unnumbered(internal), loader, family);
+            Set<String> seen = new HashSet<>();
+            addFamily(outermost, true, unnumbered(internal), loader, seen, family);
+            // The classes in an object of Scala's are listed by a class of their own.
+            addFamily(outermost + "$", false, unnumbered(internal), loader, seen, family);
         }
         return family;
     }
 
-    private static void addFamily(String name, String wanted, ClassLoader loader, List<NumberedClass> family) {
-        ClassModel model = wanted.startsWith(unnumbered(name)) ? ClassFiles.maybeOf(name, loader) : null;
+    private static void addFamily(
+            String name,
+            boolean byJavac,
+            String wanted,
+            ClassLoader loader,
+            Set<String> seen,
+            List<NumberedClass> family) {
+        ClassModel model =
+                wanted.startsWith(unnumbered(name)) && seen.add(name) ? ClassFiles.maybeOf(name, loader) : null;
         if (model != null && wanted.equals(unnumbered(name))) {
             String place = wanted + place(model);
-            List<String> marks = Stream.of(place + code(model, loader), "place " + place, "name " + wanted)
+            String code = place + code(model, loader);
+            List<String> marks = Stream.of(code + WholeCode.of(model, loader), code, "place " + place, "name " + wanted)
                     .map(text -> Long.toHexString(Fingerprints.hash(unnumbered(text))))
                     .toList();
-            family.add(new NumberedClass(name.replace('/', '.'), marks));
+            family.add(new NumberedClass(name.replace('/', '.'), marks, byJavac));
         } else if (model != null) {
-            inner(model).forEach(inner -> addFamily(inner, wanted, loader, family));
+            inner(model).forEach(inner -> addFamily(inner, byJavac, wanted, loader, seen, family));
+            listed(model).forEach(inner -> addFamily(inner, false, wanted, loader, seen, family));
         }
     }
 
@@ -159,10 +186,13 @@ public record NumberedClass(String name, List<String> marks) {
     /** The classes that are declared directly in this one. */
     private static Stream<String> inner(ClassModel model) {
         String prefix = model.thisClass().asInternalName() + "$";
+        return listed(model).filter(name -> name.startsWith(prefix) && name.indexOf('$', prefix.length()) < 0);
+    }
+
+    private static Stream<String> listed(ClassModel model) {
         return model.findAttribute(Attributes.innerClasses()).stream()
                 .flatMap(attribute -> attribute.classes().stream())
-                .map(inner -> inner.innerClass().asInternalName())
-                .filter(name -> name.startsWith(prefix) && name.indexOf('$', prefix.length()) < 0);
+                .map(inner -> inner.innerClass().asInternalName());
     }
 
     private static String joined(Stream<String> texts) {

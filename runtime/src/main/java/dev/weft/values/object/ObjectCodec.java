@@ -132,10 +132,7 @@ public final class ObjectCodec extends TypeCodec {
         }
         String baseName =
                 TypeLayout.baseOf(base == null ? "" : base.codec.layout().name(), ResolvedType.superclassesOf(type));
-        // Saved states have hashes of the sentinels' layouts.
-        int code = isTable(type, base, naming.form()) && !mayBeSentinel(type, slots.values())
-                ? CodeHashes.ofLoader(type)
-                : 0;
+        int code = isTable(type, base, naming.form()) ? CodeHashes.ofLoader(type) : 0;
         return new ObjectCodec(
                 type,
                 new TypeLayout(naming.form(), naming.name(), naming.origin(), baseName, entries, code),

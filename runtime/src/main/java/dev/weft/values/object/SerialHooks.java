@@ -3,6 +3,7 @@ package dev.weft.values.object;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
 import java.io.IOException;
 import java.io.InvalidObjectException;
@@ -13,6 +14,7 @@ import java.io.ObjectStreamException;
 import java.io.Serializable;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.sql.SQLException;
@@ -51,8 +53,12 @@ public final class SerialHooks {
     /** Only for a class that goes by identity, whose stand-in may resolve to its one instance. */
     private final @Nullable MethodHandle writeReplace;
 
+    /** The static that has the one instance of a Scala {@code object}, if a copy might not equal that. */
+    private final @Nullable Field module;
+
     private SerialHooks(Class<?> type) {
         this.type = type;
+        module = maybeModule(type);
         for (Class<?> level = type; !Classes.isJdk(level); level = level.getSuperclass()) {
             MethodHandle hook = maybeDeclared(level, "readObject", ObjectInputStream.class);
             if (hook != null) {
@@ -63,6 +69,18 @@ public final class SerialHooks {
         MethodHandle replace =
                 type.isHidden() || !ClassFiles.equalsOnlyItself(type) ? null : maybeInherited(type, "writeReplace");
         writeReplace = replace != null && mayGiveItsKindBack(type) ? replace : null;
+    }
+
+    /** Scala's empty Vector takes any other Vector to be unequal. */
+    private static @Nullable Field maybeModule(Class<?> type) {
+        return !type.getName().endsWith("$")
+                        || !Classes.overrides(type, "equals", Object.class)
+                        || !Fields.of(type).stream().allMatch(field -> Modifier.isFinal(field.getModifiers()))
+                ? null
+                : Arrays.stream(type.getDeclaredFields())
+                        .filter(field -> field.getName().equals("MODULE$") && Modifier.isStatic(field.getModifiers()))
+                        .findAny()
+                        .orElse(null);
     }
 
     /** A stand-in that cannot resolve to the class is not asked for, since making it may have effects, as a lazy value's has. */
@@ -136,7 +154,7 @@ public final class SerialHooks {
     }
 
     boolean resolves() {
-        return readResolve != null || writeReplace != null;
+        return readResolve != null || writeReplace != null || module != null;
     }
 
     boolean mayRebuild() {
@@ -197,6 +215,9 @@ public final class SerialHooks {
      * another class or throws has nothing to add to such a copy.
      */
     Object canonical(Object copy) {
+        if (module != null) {
+            return Objects.requireNonNullElse(Fields.read(module, null), copy);
+        }
         try {
             Object resolved = resolveOnce(copy);
             return resolved != null && resolved != copy && resolved.getClass() == type && resolved == resolveOnce(copy)

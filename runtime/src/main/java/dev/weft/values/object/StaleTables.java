@@ -107,7 +107,7 @@ public final class StaleTables {
                     kind.isSorted() || dependsOn(key, type -> !Classes.isJdk(type), StoredHashCheck.DEPTH);
             if (key != null
                     && ((isOfOtherCode && mayBeEdited)
-                            || (key instanceof Enum && kind.hasFixedOrder(table))
+                            || (key instanceof Enum && (kind.isSorted() ? kind.hasFixedOrder(table) : mayBeEdited))
                             || dependsOn(key, changed::contains, StoredHashCheck.DEPTH))) {
                 return new ValueException("a " + table.getClass().getName() + " does not find its key, a "
                         + key.getClass().getName()

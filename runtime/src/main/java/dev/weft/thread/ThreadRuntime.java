@@ -346,8 +346,15 @@ public final class ThreadRuntime implements Threads {
         }
         ThreadSegment segment = segment();
         Frame frame = segment.frame();
-        if (!bySaving || (frame != null && CallParts.of(segment).unlocked().hasChanged(frame))) {
-            CallParts.of(segment).taskCalls().tell(segment);
+        // Its calls do not name the holds that it has set aside.
+        if (!bySaving
+                || !TaskGroup.member().aside().isEmpty()
+                || (frame != null && CallParts.of(segment).unlocked().hasChanged(frame))) {
+            TaskGroup.noteChanges(frame);
+            TaskGroup.Member member = TaskGroup.member();
+            member.speakFor(
+                    member.spokenFor(List.of()),
+                    () -> CallParts.of(segment).taskCalls().tell(segment));
         }
     }
 
@@ -429,6 +436,9 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public boolean delete(Ref ref) {
+        if (!TaskGroup.isTaskOf(ref)) {
+            telling(false);
+        }
         return perform(segment(), Op.DELETE, ref, Reply.EMPTY).yes();
     }
 
@@ -466,6 +476,7 @@ public final class ThreadRuntime implements Threads {
 
     @Override
     public void interrupt(ThreadId thread) {
+        telling(false);
         others.interrupt(thread);
     }
 

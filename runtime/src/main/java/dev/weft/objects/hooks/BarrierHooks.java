@@ -7,6 +7,8 @@ import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
+import dev.weft.objects.task.Secrets;
+import dev.weft.objects.task.TaskSignals;
 import dev.weft.objects.task.Workers;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
@@ -20,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -230,6 +233,17 @@ public final class BarrierHooks {
         return container instanceof SharedObject ? null : beginUpdate(container, true, null);
     }
 
+    /** Before a bulk removal. A concurrent collection is whole at each callback of that, unless it must order a heap again. */
+    public static @Nullable Frame sweeping(@Nullable Object container) {
+        if (container == null
+                || !container.getClass().getPackageName().equals("java.util.concurrent")
+                || isHeap(container)) {
+            return updating(container);
+        }
+        // A blocking queue is read without its lock, and replaced if that is held.
+        return container instanceof BlockingQueue ? null : beginUpdate(container, false, null);
+    }
+
     /** The target may be a heap, or an iterator over one. */
     public static @Nullable Frame updatingHeap(@Nullable Object target) {
         Object heap = target instanceof Iterator ? PartType.behind(target, BarrierHooks::isHeap) : target;
@@ -265,6 +279,9 @@ public final class BarrierHooks {
     public static void updated(@Nullable Frame frame, boolean completed) {
         if (frame != null) {
             frame.endUpdate(completed);
+            if (Secrets.any()) {
+                TaskSignals.updated(frame);
+            }
         }
     }
 }

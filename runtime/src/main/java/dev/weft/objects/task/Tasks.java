@@ -11,6 +11,7 @@ import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.io.Serializable;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TimerTask;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinTask;
@@ -75,6 +77,10 @@ public final class Tasks {
         }
         boolean isLambda = task.getClass().isHidden() || Proxy.isProxyClass(task.getClass());
         if (!isLambda && task.getClass().getClassLoader() == null) {
+            if (Secrets.any() && !Secrets.keep(task)) {
+                threads.telling(false); // it may have been made for no hold
+            }
+            Secrets.started(task, false);
             return task; // what it holds was handed over when it was made
         }
         any = true;
@@ -93,6 +99,14 @@ public final class Tasks {
                         || Workers.forwards(task)
                         || Workers.isLibrarys(task))) {
             scope = scope.outsideHolds();
+            Secrets.passing(null, task);
+        }
+        if (TaskGroup.anyJoined() && !TaskGroup.member().spokenFor(scope.groups).isEmpty()) {
+            threads.telling(false); // the new task will not do that for these holds
+        }
+        if (Secrets.any()) {
+            TaskRun.current().lastGiven = runner instanceof CompletionStage ? null : scope.end;
+            Secrets.started(task, true);
         }
         boolean mayWrap =
                 type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
@@ -130,9 +144,19 @@ public final class Tasks {
     /** As {@link #give}, for a task that gets a new thread. No holder's task can run it, so it need not disown one. */
     public static @Nullable Object giveToNewThread(Class<?> type, @Nullable Object task) {
         Threads threads = CurrentThreads.maybe();
-        return threads == null || (threads.frame() == null && TaskScope.ofTask(threads, false) == TaskScope.FOR_NOBODY)
+        return threads == null
+                        || (threads.frame() == null
+                                && !(TaskGroup.anyJoined() && TaskGroup.member().speaks())
+                                && TaskScope.ofTask(threads, false) == TaskScope.FOR_NOBODY)
                 ? task
                 : give(null, type, task, false);
+    }
+
+    /** Before a call that hands code to another thread. */
+    public static void spawning() {
+        if (Secrets.any()) {
+            TaskRun.current().lastGiven = null;
+        }
     }
 
     /** The body gives code to another thread. */
@@ -175,7 +199,9 @@ public final class Tasks {
         try {
             TaskRun run = TaskRun.current().begin(scope, task);
             try {
-                return method.invoke(task);
+                Object result = method.invoke(task);
+                run.returning(result);
+                return result;
             } finally {
                 run.end();
             }

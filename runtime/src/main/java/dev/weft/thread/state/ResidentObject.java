@@ -141,6 +141,9 @@ public final class ResidentObject extends Monitor {
     @Nullable
     ThreadSegment saver;
 
+    /** Whether the saver's thread was inside a load when it began. */
+    boolean saverWasLoading;
+
     /** While set, no other thread runs in the object. */
     volatile @Nullable ThreadSegment frozenBy;
 
@@ -411,6 +414,7 @@ public final class ResidentObject extends Monitor {
         frame.group = TaskGroup.joinedIn(this);
         if (frame.group != null) {
             frames.list(frame);
+            frame.group.entered(frame);
         }
         frames.add(frame);
         segment.setFrame(frame);

@@ -7,7 +7,10 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.change.TaskWrites;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,9 @@ public final class TaskGroup {
 
     public final TaskWrites writes = new TaskWrites();
 
+    /** The frames in which its tasks are now, without the steps of the holder's own streams. */
+    private final Set<Frame> frames = ConcurrentHashMap.newKeySet();
+
     /** Null in the object's own process. */
     public final @Nullable Name remote;
 
@@ -57,6 +63,9 @@ public final class TaskGroup {
     /** One Java thread's groups. */
     public static final class Member {
         private List<TaskGroup> groups = List.of();
+
+        /** Holds that it is out of while it runs a stranger's closure, and whose writes that closure may tell of. */
+        private List<TaskGroup> aside = List.of();
 
         /** It runs a step of a holder's own parallel stream, which speaks as the holder does. */
         private boolean quiet;
@@ -82,7 +91,7 @@ public final class TaskGroup {
 
         /** Whether it must have writes saved, or be told of their undoing, before it signals from this frame. */
         public boolean hasUntold(@Nullable Frame innermost) {
-            if (quiet || telling || groups.isEmpty()) {
+            if (telling || !speaks()) {
                 return false;
             }
             for (Frame frame = innermost; frame != null; frame = frame.outer) {
@@ -90,7 +99,69 @@ public final class TaskGroup {
                     frame.group.writes.mayHaveWritten();
                 }
             }
-            return groups.stream().anyMatch(TaskGroup::hasUntold);
+            List<TaskGroup> spokenFor = spokenFor(List.of());
+            for (TaskGroup group : spokenFor) {
+                // It may have heard of the write of another task, which is still in its frame.
+                if (group.frames.stream().anyMatch(frame -> frame.group == group && frame.changed() != 0)) {
+                    group.writes.mayHaveWritten();
+                }
+            }
+            return spokenFor.stream().anyMatch(TaskGroup::hasUntold);
+        }
+
+        /** As {@link #hasUntold}, but a frame counts only if it is its own and has reported a change since it last told. */
+        public boolean hasUntoldChange(@Nullable Frame innermost) {
+            for (Frame frame = innermost; frame != null; frame = frame.outer) {
+                if (frame.group != null && frame.group.isUnreleased() && frame.changed() != 0) {
+                    return true;
+                }
+            }
+            return spokenFor(List.of()).stream().anyMatch(TaskGroup::hasUntold);
+        }
+
+        /** Whether what it does may tell of the writes of a hold that has not been released. */
+        public boolean speaks() {
+            return (!quiet && anyUnreleased(groups)) || anyUnreleased(aside);
+        }
+
+        private static boolean anyUnreleased(List<TaskGroup> some) {
+            for (int i = 0; i < some.size(); i++) {
+                if (some.get(i).isUnreleased()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        /** Those holds, but for the ones given. */
+        public List<TaskGroup> spokenFor(List<TaskGroup> except) {
+            return !speaks()
+                    ? List.of()
+                    : Stream.concat(quiet ? Stream.empty() : groups.stream(), aside.stream())
+                            .filter(group -> group.isUnreleased() && !except.contains(group))
+                            .toList();
+        }
+
+        /** Runs the action as a task of those holds. */
+        public void speakFor(List<TaskGroup> holds, Runnable action) {
+            List<TaskGroup> before = groups;
+            boolean wasQuiet = quiet;
+            join(holds);
+            quiet = false;
+            try {
+                action.run();
+            } finally {
+                groups = before;
+                quiet = wasQuiet;
+            }
+        }
+
+        public List<TaskGroup> aside() {
+            return aside;
+        }
+
+        public void setAside(List<TaskGroup> holds) {
+            aside = holds;
         }
 
         public List<TaskGroup> groups() {
@@ -228,9 +299,36 @@ public final class TaskGroup {
         if (frame.group != null && frame.isDead()) {
             frame.group.writes.warn();
         }
-        if (group == null || !frame.isInHold()) {
-            return;
+        if (group != null && frame.isInHold()) {
+            addMarks(group, frame);
         }
+        if (frame.group != null) {
+            frame.group.frames.remove(frame);
+        }
+    }
+
+    /** Under the lock: the calling thread begins the frame in this group. */
+    void entered(Frame frame) {
+        if (!member().quiet) {
+            frames.add(frame);
+        }
+    }
+
+    /** The calling task is about to have its writes saved. From now on its frames show only the changes that follow. */
+    public static void noteChanges(@Nullable Frame innermost) {
+        for (Frame frame = innermost; frame != null; frame = frame.outer) {
+            if (frame.group != null && frame.changed() != 0) {
+                try (var _ = frame.segment.loop().lock()) {
+                    if (frame.group.state == State.OPEN) {
+                        addMarks(frame.group, frame);
+                        frame.forgetChanges();
+                    }
+                }
+            }
+        }
+    }
+
+    private static void addMarks(TaskGroup group, Frame frame) {
         if (frame.isHoldersOwn()) {
             group.writes.addHolders(frame.touched());
         } else if (frame.touched() != 0) {
@@ -292,6 +390,11 @@ public final class TaskGroup {
     /** The calling thread's groups. */
     public static List<TaskGroup> current() {
         return any ? member().groups : List.of();
+    }
+
+    /** Whether the calling thread is in a group of that object. */
+    public static boolean isTaskOf(Ref ref) {
+        return current().stream().anyMatch(group -> group.ref.equals(ref));
     }
 
     /** The open group of the object, if the calling thread is in it. */

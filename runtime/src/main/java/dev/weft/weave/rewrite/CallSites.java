@@ -34,6 +34,7 @@ final class CallSites {
                 || TaskSites.spawns(in.hierarchy, owner, name)
                 || WorkerSites.callsFunction(in.hierarchy, opcode, owner, name)
                 || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
+                || SignalSites.isWoven(owner, name)
                 || REFLECTIVE.contains(owner)
                 || IdentitySites.STAND_INS.containsKey(owner);
     }

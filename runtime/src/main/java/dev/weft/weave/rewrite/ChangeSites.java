@@ -106,6 +106,7 @@ final class ChangeSites {
                 site.code.aconst_null();
             } else {
                 repeat(store.source);
+                reportStore();
                 site.hook(CHANGING);
             }
             site.code.astore(store.last);
@@ -149,6 +150,8 @@ final class ChangeSites {
         if (keepsResult) {
             site.code.dup().aload(inLocals.getFirst()).swap();
             site.hook("attaching");
+            site.code.dup().aload(inLocals.getFirst()).swap();
+            site.hook("kept");
         }
         for (int local : inLocals) {
             site.code.aload(local);
@@ -274,7 +277,9 @@ final class ChangeSites {
         site.code.dup();
         if (inLoop != null) {
             Label same = site.code.newLabel();
-            site.code.aload(inLoop.last).if_acmpeq(same).dup().aload(inLoop.last);
+            site.code.aload(inLoop.last).if_acmpeq(same);
+            reportStore();
+            site.code.dup().aload(inLoop.last);
             site.hook("changingInLoop");
             site.code.astore(inLoop.last).labelBinding(same);
             if (above == 1) {
@@ -283,6 +288,9 @@ final class ChangeSites {
                 site.code.dup_x2().pop();
             }
         } else {
+            if (!hook.equals("caching")) {
+                reportStore();
+            }
             site.hook(hook);
             site.code.swap();
             if (above == 1) {
@@ -294,6 +302,14 @@ final class ChangeSites {
         }
         if (spare >= 0) {
             site.code.loadLocal(kind, spare);
+        }
+    }
+
+    /** With the target of a change on the stack. Another thread may watch it with no lock, so a holder's task tells by it. */
+    private void reportStore() {
+        if (site.isApplications()) {
+            site.code.dup();
+            site.hook("storing");
         }
     }
 
@@ -456,6 +472,13 @@ final class ChangeSites {
                 site.code.dup();
             } else {
                 site.code.aload(slots[operand.index]);
+            }
+            if (operand.hook.equals(BY_CALL) && operand.index >= 0) {
+                site.code.dup();
+                site.hook("signalling");
+            }
+            if (operand.hook.equals(BY_CALL)) {
+                reportStore();
             }
             site.hook(operand.hook);
             if (!ONLY_BEFORE.contains(operand.hook)) {

@@ -18,6 +18,7 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,11 +28,16 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -685,6 +691,7 @@ class UndoingTest {
             return billed.toString();
         }
 
+        @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // the queue is concurrent
         String billAndFailOnce() {
             String billed = "";
             for (String truck : waiting) {
@@ -740,5 +747,199 @@ class UndoingTest {
     void aLoopThatGoesOnAfterItsOwnRefusalRepeatsNothing() {
         assertThat(Weft.get(Fleet.class, UUID.randomUUID().toString()).billAndFailOnce())
                 .isEqualTo("ab!cd [a, b, c, d]");
+    }
+
+    @Shared
+    static class Order {
+        private final List<Integer> prices = new ArrayList<>();
+        private final List<String> items = new ArrayList<>();
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        /** The list is read before the call, so the write that follows leaves no new mark. */
+        void quote(Box tariff, boolean byCallback) {
+            prices.add((int) tariff.add(7));
+            try {
+                Order self = this;
+                if (byCallback) {
+                    tariff.call(self::spoil);
+                } else {
+                    spoil();
+                }
+            } catch (Exception | RefusedError _) {
+                // The price is this call's own, and no part of that hold.
+            }
+        }
+
+        synchronized Object spoil() {
+            spoiler = new ThreadLocal<>();
+            return null;
+        }
+
+        synchronized void add(String item) {
+            items.add(item);
+        }
+
+        String describe() {
+            StringBuilder text = new StringBuilder();
+            for (String item : items) {
+                text.append(item);
+            }
+            return text.toString();
+        }
+
+        synchronized String show() {
+            return prices + " " + items;
+        }
+    }
+
+    /** core3/04 */
+    @Test
+    void aRefusalSparesWhatItsThreadWroteBeforeItTookTheMonitor() {
+        for (boolean byCallback : new boolean[] {false, true}) {
+            Order order = Weft.get(Order.class, UUID.randomUUID().toString());
+            order.quote(Box.fresh(), byCallback);
+            assertThat(order.show()).isEqualTo("[7] []");
+        }
+    }
+
+    /** core3/03 */
+    @Test
+    void aReaderSavesNothingOfAnObjectThatItsHolderHasMadeAnew() throws Exception {
+        String key = UUID.randomUUID().toString();
+        Order order = Weft.get(Order.class, key);
+        order.add("saved");
+        Box gate = Box.fresh();
+        LogicalThread<?> holder = Weft.start(() -> {
+            synchronized (order) {
+                Weft.delete(Order.class, key);
+                order.add("half");
+                pauseIn(gate);
+                return order.spoil();
+            }
+        });
+        gate.awaitCount(1);
+        assertThat(order.describe()).isEqualTo("half");
+        gate.add(1);
+        assertThatThrownBy(holder::join).hasCauseInstanceOf(RefusedError.class);
+        assertThat(order.show()).isEqualTo("[] [saved]");
+    }
+
+    @Shared
+    static class Place {
+        private final Set<Place> next = new HashSet<>();
+        private final LongAdder views = new LongAdder();
+        private String name = "";
+        private int trucks;
+
+        synchronized void name(String given) {
+            name = given;
+        }
+
+        synchronized void link(Place other) {
+            next.add(other);
+        }
+
+        String name() {
+            return name;
+        }
+
+        synchronized void work(Box gate) {
+            trucks++;
+            pauseIn(gate);
+        }
+
+        void view() {
+            views.increment();
+        }
+
+        synchronized String show(Place other) {
+            return trucks + " " + views + " " + next.contains(other);
+        }
+
+        @Override
+        public int hashCode() {
+            return name.hashCode();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Place place && name.equals(place.name());
+        }
+    }
+
+    /** core3/01. Each save beside a holder reads a copy of the state, and so hashes the other place. */
+    @Test
+    void twoSaversThatAreEachOthersKeysDoNotWaitForEachOther() throws Exception {
+        List<Place> places = List.of(
+                Weft.get(Place.class, UUID.randomUUID().toString()),
+                Weft.get(Place.class, UUID.randomUUID().toString()));
+        places.forEach(place -> place.name(Weft.keyOf(place)));
+        places.getFirst().link(places.getLast());
+        places.getLast().link(places.getFirst());
+        List<Box> gates = new ArrayList<>();
+        for (Place place : places) {
+            Box gate = Box.fresh();
+            gates.add(gate);
+            Weft.start(() -> {
+                place.work(gate);
+                return null;
+            });
+            gate.awaitCount(1);
+        }
+        List<LogicalThread<String>> viewers = places.stream()
+                .map(place -> Weft.start(() -> {
+                    for (int i = 0; i < 50; i++) {
+                        place.view();
+                    }
+                    return "viewed";
+                }))
+                .toList();
+        for (LogicalThread<String> viewer : viewers) {
+            assertThat(outcome(viewer)).isEqualTo("viewed");
+        }
+        gates.forEach(gate -> gate.add(1));
+        assertThat(places.getFirst().show(places.getLast())).isEqualTo("1 50 true");
+    }
+
+    @Shared
+    static class Board {
+        private final Map<String, String> byId = new ConcurrentHashMap<>(Map.of("a", "done"));
+        private final List<Collection<String>> all = List.of(
+                new ConcurrentLinkedQueue<>(List.of("done")),
+                new CopyOnWriteArrayList<>(List.of("done")),
+                new LinkedBlockingQueue<>(List.of("done")),
+                new ArrayBlockingQueue<>(2, false, List.of("done")),
+                new ConcurrentSkipListSet<>(List.of("done")));
+        private int count;
+
+        boolean sweep(int which, Box gate) {
+            return (which < all.size() ? all.get(which) : byId.values()).removeIf(_ -> {
+                pauseIn(gate);
+                return true;
+            });
+        }
+
+        synchronized int count() {
+            return ++count;
+        }
+    }
+
+    /** core3/08 */
+    @Test
+    void aReleaseDoesNotWaitForASweepOfAConcurrentCollection() throws Exception {
+        for (int i = 0; i < 6; i++) {
+            int which = i;
+            Board board = Weft.get(Board.class, UUID.randomUUID().toString());
+            Box gate = Box.fresh();
+            LogicalThread<Boolean> sweeper = Weft.start(() -> board.sweep(which, gate));
+            gate.awaitCount(1);
+            assertThat(outcome(Weft.start(board::count)))
+                    .as("collection %s", which)
+                    .isEqualTo("1");
+            gate.add(1);
+            assertThat(outcome(sweeper)).isEqualTo("true");
+        }
     }
 }

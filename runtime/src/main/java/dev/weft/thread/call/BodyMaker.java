@@ -126,18 +126,18 @@ public final class BodyMaker {
 
     /**
      * For a call that a load makes to one of its keys. Null unless it can be answered without making the body, which would
-     * call that object's keys in turn.
+     * call that object's keys in turn; or without waiting for its saver, which may be asking the caller's object the same.
      */
     byte @Nullable [] peek(ThreadSegment segment, ResidentObject resident, byte[] request) {
-        boolean isBeingRead;
+        boolean isBusy;
         byte[] state;
         try (var _ = local.loop.lock()) {
-            isBeingRead = resident.making() == Making.LOADING;
-            state = (resident.body() == null || isBeingRead) && resident.exists() ? resident.state() : null;
+            isBusy = resident.making() == Making.LOADING || (resident.saver() != null && resident.saver() != segment);
+            state = (resident.body() == null || isBusy) && resident.exists() ? resident.state() : null;
         }
         return state == null
                 ? null
-                : app.peek(resident.ref, state, request, isBeingRead || segment.stack.depth() > DEEP_CALLS);
+                : app.peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {

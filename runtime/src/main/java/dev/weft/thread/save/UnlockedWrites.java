@@ -76,12 +76,17 @@ public final class UnlockedWrites {
     private boolean hasOtherCalls(ThreadSegment holder, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
             for (Frame frame : resident.frames.unsettled()) {
-                if (frame.segment != holder && mayHaveChanges(frame)) {
+                if (isCall(frame, holder) && mayHaveChanges(frame)) {
                     return true;
                 }
             }
             return false;
         }
+    }
+
+    /** A frame of the new holder's counts too, if it has left its save to the next holder. */
+    private static boolean isCall(Frame frame, ThreadSegment holder) {
+        return frame.segment != holder || frame.isUnsaved();
     }
 
     private static boolean mayHaveChanges(Frame frame) {
@@ -107,7 +112,7 @@ public final class UnlockedWrites {
             List<Frame> calls;
             try (var _ = local.loop.lock()) {
                 calls = resident.frames.unsettled().stream()
-                        .filter(frame -> frame.segment != holder)
+                        .filter(frame -> isCall(frame, holder))
                         .toList();
             }
             SharedHold hold;
@@ -400,8 +405,7 @@ public final class UnlockedWrites {
             }
             Snapshots.freezeReferences(saver, resident);
             UnsavedChanges changes = new UnsavedChanges(resident, app.compare(frame.body(), last));
-            if (changes.diff.fieldsWith(log.targets(), 0, frame.touched()) != 0
-                    || changes.unreported(frame, Frame.ALL_FIELDS) != 0) {
+            if (changes.fieldsWith(log.targets(), 0, frame) != 0 || changes.unreported(frame, Frame.ALL_FIELDS) != 0) {
                 return false;
             }
             cover(resident, List.of(frame));

@@ -10,6 +10,7 @@ import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.TaskGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,10 +148,15 @@ final class UnsavedChanges {
             objects.addAll(parts);
             buildsOnHolder |= !parts.isEmpty() && holderMayHaveChanged(1L << value.getKey(), value.getValue());
         }
-        fields |= (log.assigned() & ~assigned) | diff.fieldsWith(objects, assigned, frame.touched());
+        fields |= (log.assigned() & ~assigned) | fieldsWith(objects, assigned, frame);
         fields |= log.foundIn() | (log.isIncomplete() ? frame.touched() : 0);
         fields |= unreported(frame, ~(fields | assigned));
         return new Unsaved(List.of(frame), diff.sharing(fields), values, buildsOnHolder);
+    }
+
+    /** The fields of the objects that a call has changed. A body that was made anew in this hold has none of the saved ones. */
+    long fieldsWith(Collection<Object> objects, long asSaved, Frame call) {
+        return diff.fieldsWith(objects, asSaved, resident.isDeletedInHold() ? 0 : call.touched());
     }
 
     /**

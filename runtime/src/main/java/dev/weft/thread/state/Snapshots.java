@@ -48,6 +48,9 @@ public final class Snapshots {
         resident.saver = segment;
         resident.frozenBy = segment;
         segment.snapshots++;
+        // It may read a copy of the state, and so asks its keys as a load does.
+        resident.saverWasLoading = segment.insideLoad;
+        segment.insideLoad = true;
         countIfElsewhere(segment, resident, 1);
         return true;
     }
@@ -142,6 +145,7 @@ public final class Snapshots {
         try (var _ = saver.loop().lock()) {
             countIfElsewhere(saver, resident, -1);
             saver.snapshots--;
+            saver.insideLoad = resident.saverWasLoading;
             resident.saver = null;
             resident.wakeSleepers();
         }

@@ -2,6 +2,7 @@ package dev.weft.values.undo;
 
 import dev.weft.LogicalThread;
 import dev.weft.model.StateDiff;
+import dev.weft.values.graph.EncodedValue;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
@@ -72,6 +73,11 @@ final class FieldDiff implements StateDiff {
     public byte[] save(long fields, Map<Integer, @Nullable Object> values) {
         beforeSave.run();
         Object copy = saved.body();
+        List<@Nullable Object> taken = new ArrayList<>(values.values());
+        all.stream()
+                .filter(field -> field.isIn(fields) && field.slot.isReference())
+                .forEach(field -> taken.add(field.slot.get(body)));
+        shareImmutables(taken);
         for (BodyField field : all) {
             int number = Long.numberOfTrailingZeros(field.bit);
             if (field.isIn(fields)) {
@@ -85,6 +91,23 @@ final class FieldDiff implements StateDiff {
         byte[] written = out.toBytes();
         tables.putTable(body, written, table == null ? null : inLiveTerms(objects.objects()));
         return written;
+    }
+
+    /** An immutable object that these live values have in common with the other fields must be written only once. */
+    private void shareImmutables(List<@Nullable Object> taken) {
+        Set<Object> immutables = identitySet(List.of());
+        taken.forEach(value -> graphs.encode(value).objects().stream()
+                .filter(object -> !codecs.isMutable(object) && FieldRestorer.countsByIdentity(codecs, object))
+                .forEach(immutables::add));
+        IdentityHashMap<Object, Object> originals = new IdentityHashMap<>();
+        for (int i = 1; !immutables.isEmpty() && i < live().size(); i++) {
+            if (immutables.contains(live().get(i)) && saved.objects().get(i) != live().get(i)) {
+                originals.put(saved.objects().get(i), live().get(i));
+            }
+        }
+        if (!originals.isEmpty()) {
+            saved.replace(originals, this::isReference);
+        }
     }
 
     /** Replaces each object of the saved copy by the live one that it stands for. Most are at the two ends, in their old order. */
@@ -112,12 +135,36 @@ final class FieldDiff implements StateDiff {
     public long differing(long fields) {
         long differing = 0;
         for (BodyField field : all) {
-            if (field.isIn(fields)
-                    && !graphs.encode(field.slot.get(body)).matches(graphs.encode(field.slot.get(saved.body())))) {
+            if (field.isIn(fields) && differs(field)) {
                 differing |= field.bit;
             }
         }
         return differing;
+    }
+
+    /** Equal bytes are not enough, since a field may have been given another object that looks the same. */
+    private boolean differs(BodyField field) {
+        EncodedValue now = graphs.encode(field.slot.get(body));
+        EncodedValue then = graphs.encode(field.slot.get(saved.body()));
+        if (!now.matches(then)) {
+            return true;
+        }
+        List<Object> again = null;
+        for (int i = 0; !live().isEmpty() && i < now.objects().size(); i++) {
+            Object object = now.objects().get(i);
+            Integer number = saved.maybeNumber(then.objects().get(i));
+            if (number != null
+                    && number < live().size()
+                    && live().get(number) != object
+                    && FieldRestorer.countsByIdentity(codecs, object)) {
+                // A codec may make objects just to write them, and those are new each time.
+                again = again == null ? graphs.encode(field.slot.get(body)).objects() : again;
+                if (i >= again.size() || again.get(i) == object) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     @Override
@@ -254,11 +301,14 @@ final class FieldDiff implements StateDiff {
             if (wanted.contains(value)) {
                 found.add(value);
             }
-            return found.size() < wanted.size()
-                    && !(value instanceof Enum || value instanceof LogicalThread)
-                    && references.refOf(value) == null;
+            return found.size() < wanted.size() && !isReference(value);
         });
         return found;
+    }
+
+    /** Whether it is saved by its name. */
+    private boolean isReference(Object value) {
+        return value instanceof Enum || value instanceof LogicalThread || references.refOf(value) != null;
     }
 
     private static Set<Object> identitySet(Collection<Object> objects) {

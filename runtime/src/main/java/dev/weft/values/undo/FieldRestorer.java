@@ -75,8 +75,7 @@ final class FieldRestorer {
                 last == null && all.stream().anyMatch(field -> !field.isIn(keep) && mayHoldALookalike(field));
         Object restored = codecs.ofBody(body.getClass()).scratch();
         ObjectTable table = graphs.readCopy(state, restored, body, reuse);
-        // A kept field that has changed holds objects that the reader has not met.
-        tables.putTable(body, state, changed.keySet().stream().anyMatch(field -> field.isIn(keep)) ? null : table);
+        tables.putTable(body, state, withKept(table, changed, keep));
         long replaced = 0;
         boolean movable = false;
         long refilled = 0;
@@ -104,6 +103,26 @@ final class FieldRestorer {
             }
         }
         return new Replaced(replaced, movable, unmarked, refilled, refilledBelow);
+    }
+
+    /** The reader has made copies for a kept field that has changed, whose saved objects still stand for their originals. */
+    private @Nullable ObjectTable withKept(ObjectTable read, Map<BodyField, List<EncodedValue>> changed, long keep) {
+        Object[] objects = read.objects().toArray();
+        for (var field : changed.entrySet()) {
+            if (!field.getKey().isIn(keep)) {
+                continue;
+            }
+            if (originals.isEmpty()) {
+                return null;
+            }
+            for (Object then : field.getValue().getFirst().objects()) {
+                Integer number = partners.containsKey(then) ? null : saved.maybeNumber(then);
+                if (number != null && number < originals.size()) {
+                    objects[number] = originals.get(number);
+                }
+            }
+        }
+        return ObjectTable.of(objects);
     }
 
     /**
@@ -154,8 +173,12 @@ final class FieldRestorer {
         return value != null && saved.maybeNumber(value) != null && countsByIdentity(value);
     }
 
-    /** A value of the JDK's that cannot change keeps only its equality, and so does one that is resolved. */
     private boolean countsByIdentity(Object value) {
+        return countsByIdentity(codecs, value);
+    }
+
+    /** A value of the JDK's that cannot change keeps only its equality, and so does one that is resolved. */
+    static boolean countsByIdentity(CodecRegistry codecs, Object value) {
         TypeCodec of = codecs.of(value.getClass());
         return !of.is(TypeCodec.RESOLVES) && (codecs.isMutable(value) || !of.isJdkObject());
     }

@@ -8,9 +8,11 @@ import dev.weft.values.ValueCodec;
 import dev.weft.values.identity.Constants;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,59 @@ class FieldDiffTest {
         twins.right = left;
         assertThat(codec.restore(twins, state, 0, 0).fields()).isEqualTo(codecs.bits(Twins.class, "left", "right"));
         assertThat(twins.left).isSameAs(left);
+    }
+
+    @Test
+    void aFieldDiffersIfItHasAnotherObjectThatLooksTheSame() {
+        codecs.keepTables();
+        byte[] state = codec.save(yard);
+        assertThat(codec.compare(yard, state, () -> {}).differing(-1)).isZero();
+        yard.first = yard.crates.getLast();
+        assertThat(codec.compare(yard, state, () -> {}).differing(-1)).isEqualTo(bits("first"));
+    }
+
+    /** core3/03. Without the table, a reader's own scratch could be any part that the holder has dropped. */
+    @Test
+    void anUndoingThatKeepsAChangedFieldStillKnowsWhatWasSaved() {
+        codecs.keepTables();
+        byte[] state = codec.save(yard);
+        Crate dropped = yard.crates.removeLast();
+        codec.restore(yard, state, bits("crates", "first"), 0);
+        StateDiff diff = codec.compare(yard, state, () -> {});
+        assertThat(diff.fieldsWith(List.of(new Crate()), 0, -1)).isZero();
+        assertThat(diff.fieldsWith(List.of(dropped), 0, -1)).isEqualTo(bits("crates"));
+    }
+
+    static final class Ticket {
+        final String name = "T-1";
+    }
+
+    static final class Desk {
+        final Set<Ticket> open = new HashSet<>(List.of(new Ticket()));
+        Ticket current;
+        int rounds;
+    }
+
+    /** core3/02 */
+    @Test
+    void anImmutableObjectThatASavedFieldSharesWithAnotherStaysOne() {
+        codecs.keepTables();
+        for (boolean byValue : new boolean[] {false, true}) {
+            Desk desk = new Desk();
+            byte[] state = codec.save(desk);
+            desk.rounds++;
+            desk.current = desk.open.iterator().next();
+            long current = codecs.bits(Desk.class, "current");
+            StateDiff diff = codec.compare(desk, state, () -> {});
+            Desk loaded = new Desk();
+            codec.load(
+                    loaded,
+                    byValue
+                            ? diff.save(0, Map.of(Long.numberOfTrailingZeros(current), desk.current))
+                            : diff.save(current, Map.of()));
+            assertThat(loaded.open.remove(loaded.current)).isTrue();
+            assertThat(loaded.rounds).isZero();
+        }
     }
 
     @Test

@@ -8,4 +8,4 @@ Models' tests found both.
 - **Tests.** `DeadHoldersTest.aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay` and `aPermitThatAnotherThreadHasReleasedUnderTheMonitorIsNotGivenBackAgain`, seen failing. `BesideAHolderTest.aPermitThatACallHasOnlyBorrowedIsSavedAsFree` covers the undoing.
 - **Cost.** An uncontended lock at each acquire.
 - **Wrong guess.** Ending the loan when the holder's frame ends is too early: its save may still be refused.
-- **Left.** Where the borrower's `finally` has a condition or calls a helper, nothing shows whose permit another caller gives back. It is taken for the borrower's, so a crash can still leave one permit too few.
+- **Left.** Where the borrower's `finally` has a condition or calls a helper, nothing shows whose permit another caller gives back. It is taken for the borrower's, so a crash can still leave one permit too few: `DeadHoldersTest.norOneThatItsBorrowersHelperWillRepay`.

@@ -373,6 +373,15 @@ class DeadHoldersTest {
             }
         }
 
+        void useOneThroughAHelperAndStay(Box arrived) throws Exception {
+            permits.acquire();
+            try {
+                arrived.awaitCount(arrived.add(1) + 1);
+            } finally {
+                giveBack();
+            }
+        }
+
         synchronized void giveBackAsHolder() {
             permits.release();
         }
@@ -408,17 +417,31 @@ class DeadHoldersTest {
     /** core3/09 */
     @Test
     void aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay() throws Exception {
+        assertThat(freeAfterACrash(false)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug("core3/09")
+    void norOneThatItsBorrowersHelperWillRepay() throws Exception {
+        assertThat(freeAfterACrash(true)).isEqualTo(2);
+    }
+
+    private static int freeAfterACrash(boolean throughAHelper) throws Exception {
         Box arrived = Box.fresh();
         Pool pool = Weft.get(Pool.class, UUID.randomUUID().toString());
         pool.reserve();
         Weft.start(() -> {
-            pool.useOneAndStay(arrived);
+            if (throughAHelper) {
+                pool.useOneThroughAHelperAndStay(arrived);
+            } else {
+                pool.useOneAndStay(arrived);
+            }
             return true;
         });
         arrived.awaitCount(1);
         pool.giveBack();
         Faults.kill(pool.node());
-        assertThat(retrying(pool::free).getFirst()).isEqualTo(2);
+        return retrying(pool::free).getFirst();
     }
 
     /** threads/01 */

@@ -229,19 +229,22 @@ class PrivateLocksTest {
     }
 
     @Test
-    @KnownBug("interface-proxy")
-    void lockingAnInterfaceProxyLocksItsObjectOrIsRefused() {
+    void lockingAnInterfaceProxyOfASharedObjectIsRefused() {
         Table table = Table.fresh();
-        Object proxy = Proxy.newProxyInstance(
+        IntSupplier plain = () -> 7;
+        assertThatThrownBy(() -> lockProxyOf(table))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("proxy");
+        assertThat(lockProxyOf(plain)).isEqualTo(7);
+    }
+
+    private static int lockProxyOf(IntSupplier target) {
+        IntSupplier proxy = (IntSupplier) Proxy.newProxyInstance(
                 Table.class.getClassLoader(),
                 new Class<?>[] {IntSupplier.class},
-                (_, method, arguments) -> method.invoke(table, arguments));
-        try {
-            synchronized (proxy) {
-                assertThat(Thread.holdsLock(table)).isTrue();
-            }
-        } catch (RefusedError refused) {
-            assertThat(refused).hasMessageContaining("proxy");
+                (_, method, arguments) -> method.invoke(target, arguments));
+        synchronized (proxy) {
+            return proxy.getAsInt();
         }
     }
 }

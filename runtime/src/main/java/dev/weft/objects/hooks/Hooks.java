@@ -29,6 +29,7 @@ import dev.weft.values.identity.IdentityHashes;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.SerializedLambda;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -338,7 +339,7 @@ public final class Hooks {
     public static @Nullable Object enter(@Nullable Object lock) {
         Identity identity = Identity.of(lock);
         if (identity == null) {
-            if (lock instanceof SharedObject) {
+            if (lock instanceof SharedObject || lock instanceof Proxy) {
                 Proxies.refuseAsLock(lock);
             }
             locking();

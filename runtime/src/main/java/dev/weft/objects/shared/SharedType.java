@@ -86,6 +86,7 @@ public final class SharedType {
         for (Class<?> next = type; SharedObject.class.isAssignableFrom(next); next = next.getSuperclass()) {
             line.add(next);
         }
+        line.forEach(SharedInterfaces::noteAllOf);
         Set<Class<?>> interfaces = new LinkedHashSet<>();
         List.copyOf(line).reversed().forEach(owner -> addInterfaces(owner, interfaces));
         // Whatever overrides a method comes before it.

@@ -9,3 +9,5 @@ Finds `storage/03` and `operator/07`. A model's test found it.
 **Fix.** A shard without a quorum is not served in `Health`, and is salvaged.
 
 **Test.** `DisksTest.theShardsOfALoneSurvivorAreNotServedUntilTheLossIsAccepted`.
+
+**Cost.** Such a shard is out of service until the loss is accepted. No speed was measured.

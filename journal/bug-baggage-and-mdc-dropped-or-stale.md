@@ -9,3 +9,5 @@ Find `connect/04`. A model's test found it.
 **Fix.** Each entry of the baggage is an entry of the context. A change that does not fit is sent as a removal.
 
 **Test.** `TraceContextTest`, `ContextsTest.anEntryThatACallReplacesWithOneTooLargeIsTakenFromTheCaller`.
+
+**Cost.** None is known. No speed was measured.

@@ -12,3 +12,5 @@ Find `operator/09`. A model's test found it.
 
 **Dropped.** A cluster in memory, filled from the export, would try such objects to the end. But it would run their neighbours' load hooks and methods in the tool, with their
 effects on databases and mail. Refusing such objects would have stopped the rolls of correct programs.
+
+**Cost.** An object whose load needs the cluster is counted, and not checked. No speed was measured.

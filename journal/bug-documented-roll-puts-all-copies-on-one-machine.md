@@ -12,3 +12,5 @@ Find `tools/08`. A model's test found it.
 
 **A trap.** The controllers' log holds events, and the map comes from replaying them through the planner. Changed rules would make another map of a log of 0.2.0, with the same
 numbers, so the nodes' reminders would not correct it. Entries of the old formats are therefore replayed by the old rules.
+
+**Cost.** Such a drain is refused, and the cluster is not ready until its copies are spread. No speed was measured.

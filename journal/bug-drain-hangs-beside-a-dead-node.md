@@ -9,3 +9,5 @@ Find `operator/11`. A model's test found it.
 **Fix.** `DrainRules` uses the planner's own counts, so `drain` and `roll` refuse at once and name the node.
 
 **Test.** `PlacerTest.aDrainThatWouldWaitForADeadNodeNamesIt`.
+
+**Cost.** Such a drain or roll is refused. No speed was measured.

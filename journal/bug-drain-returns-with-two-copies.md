@@ -9,3 +9,5 @@ Find `storage/05`. A model's test found it.
 **Fix.** Both go by `Health`.
 
 **Test.** `PlacerTest.aShardThatHasDroppedItsDeadVoterIsNotFullyCopied`.
+
+**Cost.** A drain returns only once the third copies are there. No speed was measured.

@@ -9,3 +9,5 @@ Find `clients/03`. A model's test found it.
 **Fix.** Enums go by name. A key is written as its value would be, or the result is an error. So is a JDK class that Jackson would write by its fields.
 
 **Test.** `AppJsonTest`, `HttpApiTest.aSharedObjectIsItsKeyAlsoAsTheKeyOfAMap`.
+
+**Cost.** HTTP callers that sent or read an enum's label must use its name. No speed was measured.

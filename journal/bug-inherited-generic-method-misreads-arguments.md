@@ -9,3 +9,5 @@ Find `clients/01`. A model's test found it.
 **Fix.** `Invocation` resolves the types against the shared class, and follows a bridge to the method that it stands for.
 
 **Test.** `HttpApiTest.anInheritedMethodTakesTheTypesThatTheSharedClassGives`.
+
+**Cost.** None is known. No speed was measured.

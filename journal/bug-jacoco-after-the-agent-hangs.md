@@ -11,3 +11,5 @@ Find `clients/11`. A model's test found it.
 **Test.** `EmbeddedTest.runsBesideJacocoInEitherOrder`.
 
 The find proposed to skip every jar with a `Premain-Class`. Ordinary libraries and some applications have one, and would have gone unwoven without a word.
+
+**Cost.** None is known. No speed was measured.

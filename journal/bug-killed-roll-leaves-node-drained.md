@@ -12,3 +12,5 @@ Find `operator/08`. A model's test found it.
 
 **A first attempt hung.** The killed roll had already sent SIGTERM, so the node looked alive when the test started the dead processes, and was gone a moment later. The next roll
 then waited for it. It now starts that one node itself.
+
+**Cost.** None is known. No speed was measured.

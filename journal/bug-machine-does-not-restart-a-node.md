@@ -9,3 +9,5 @@ Find `operator/10`. A model's test found it.
 **Fix.** A thread of its own copies the output.
 
 **Test.** `SupervisorTest.aDeadProcessIsStartedAgainWhileAProgramOfItsOwnHasItsOutput`.
+
+**Cost.** One thread for each supervised process. No speed was measured.

@@ -9,3 +9,5 @@ Find `tools/05`. A model's test found it.
 **Fix.** They compare it only at a process's first join.
 
 **Test.** `LeaseTest.aClientThatHasOutlivedTheNodesCodeJoinsAgain`.
+
+**Cost.** None is known. No speed was measured.

@@ -9,3 +9,5 @@ Find `storage/09`. A model's test found it.
 **Fix.** That report keeps the revision, and is sent during moves too. An entry has a second epoch, by which the view's deltas go.
 
 **Test.** `DisksTest.aLoneNodeDoesNotServeAnOldDiskWhileItsShardIsBeingCopied`.
+
+**Cost.** The shard map's format changed. No speed was measured.

@@ -9,3 +9,5 @@ Find `clients/04`. A model's test found it.
 **Fix.** `AppJson.write` stops at 1 MiB.
 
 **Test.** `AppJsonTest.aResultThatJsonCannotHoldIsAnErrorOfACallThatSucceeded`.
+
+**Cost.** A larger result gets `resultError`. No speed was measured.

@@ -9,3 +9,5 @@ It had no script. A model's test found it.
 **Fix.** Every path option refuses a path that has that character once it is made absolute, and names the locale.
 
 **Test.** `ArgumentsTest.aPathThatTheLocaleCannotSpellIsRefusedAndNoOtherIsUsed`.
+
+**Cost.** None is known. No speed was measured.

@@ -11,3 +11,5 @@ Find `recheck/02`. A model's test found it.
 **Test.** `HttpApiTest.hundredsOfReadersOfALargeResultEndNoNode`.
 
 **Not tried.** A node still puts no bound on the replies that it makes at once, so Java clients can probably do the same.
+
+**Cost.** Readers of one call queue. No speed was measured.

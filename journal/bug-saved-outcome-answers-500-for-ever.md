@@ -9,3 +9,5 @@ Finds `clients/05` and half of `review/04`. A model's test found it.
 **Fix.** The call's ID and thread are spliced into the saved text, which also opens outcomes that 0.2.0 saved. Equal keys give `resultError`, as does any exception while the result is written.
 
 **Test.** `AppJsonTest.aResultBeyondWhatJacksonReadsIsGivenWhole`.
+
+**Cost.** None is known. No speed was measured.

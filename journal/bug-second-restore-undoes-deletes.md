@@ -9,3 +9,5 @@ Find `leads/02`. A model's test found it.
 **Fix.** Each step of a `Restoration` is made on top of the one that the command saw, and each page names its step. The controllers and the nodes refuse a command that has been overtaken.
 
 **Test.** `RestoreTest`, `RestoreStepTest.aCommandThatWasOvertakenChangesNothing`.
+
+**Cost.** The controllers' log has a new format. No speed was measured.

@@ -11,3 +11,5 @@ Find `recheck/04`. A model's test found it.
 **Test.** `HttpApiTest.aSharedCollectionIsItsKeyAndAMethodWithTwoBridgesIsOne`, `AppJsonTest`.
 
 **Seen once, and left.** An enum's name may have spaces round it. A result that extends `ArrayList` loses its own fields, as does a field that a subclass's hides.
+
+**Cost.** None is known. No speed was measured.

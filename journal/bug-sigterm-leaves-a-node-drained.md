@@ -9,3 +9,5 @@ Find `tools/09`. A model's test found it.
 **Fix.** The request is a step that the hook waits for, and that does not begin after it.
 
 **Test.** Only the find's script aims at that moment. `RollTest` covers the recovery.
+
+**Cost.** None is known. No speed was measured.

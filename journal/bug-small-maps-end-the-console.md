@@ -9,3 +9,5 @@ Find `recheck/03`. A model's test found it.
 **Fix.** `Room` goes by an estimate from the count of values, and is asked before the arguments are made.
 
 **Test.** `HttpApiTest.argumentsThatOutgrowTheirTextAreRefusedBeforeTheyFillTheHeap`.
+
+**Cost.** Requests with very many values get 429 sooner. No speed was measured.

@@ -9,3 +9,5 @@ Find `storage/08`. A model's test found it.
 **Fix.** `Successors` passes over such a peer, and begins each attempt with another.
 
 **Test.** `SuccessorsTest`.
+
+**Cost.** None is known. No speed was measured.

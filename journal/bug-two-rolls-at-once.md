@@ -9,3 +9,5 @@ Find `leads/08`. A model's test found it.
 **Fix.** `RollTurn` holds a lock file, a command gives a port's reservation back once its process listens, and a roll waits for ready before each stop.
 
 **Test.** `RollTest`.
+
+**Cost.** A second roll is refused, and a roll waits for ready before each stop. No speed was measured.

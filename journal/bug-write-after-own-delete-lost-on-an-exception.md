@@ -9,3 +9,5 @@ Find `recheck/23`, the rest of `threads/06`. A model's test found it.
 **Fix.** It is compared after an exception too, so the hold is refused and undone.
 
 **Test.** `MakingTest.aChangeAfterItsOwnDeleteIsRefusedAlsoIfTheMethodThrows`.
+
+**Cost.** None is known. No speed was measured.

@@ -8,6 +8,7 @@ import dev.weft.claims.Claim;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.spi.ContextCarrier;
+import dev.weft.thread.SavedStates;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -279,8 +280,23 @@ final class Gateway implements AutoCloseable {
         }
     }
 
+    /** A day's keys do not fit the heap. A page that fails does not keep the later ones. */
     private void sweep(long beforeMillis) throws InterruptedException {
-        for (String key : Weft.keys(claims)) {
+        SavedStates saved = new SavedStates(member().threads());
+        int failures = 0;
+        for (int page = 0, pages = saved.pagesOfKeys(); page < pages; page++) {
+            try {
+                expire(saved.keys(Claim.CLASS, page), beforeMillis);
+            } catch (ThreadFailedError | RefusedError e) {
+                if (failures++ == 0) {
+                    LOG.warn("Some old calls will be forgotten in an hour, not now: {}", e.getMessage());
+                }
+            }
+        }
+    }
+
+    private void expire(List<String> keys, long beforeMillis) throws InterruptedException {
+        for (String key : keys) {
             Claim claim = Weft.get(claims, key);
             Entry entry = Entry.of(claim.read());
             if (entry != null) {

@@ -16,6 +16,7 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,6 +34,8 @@ import java.util.stream.IntStream;
  */
 public final class SavedStates {
     private static final Executor THREAD_EACH = Thread::startVirtualThread;
+
+    private static final int PAGES_OF_A_SHARD = 64;
 
     private final ThreadRuntime runtime;
 
@@ -52,6 +55,22 @@ public final class SavedStates {
     /** Whether the nodes' application could use objects that are stored under this class name. One node is asked. */
     public boolean hasClass(String storedName) {
         return ask(Op.HAS_CLASS, 0, storedName.getBytes(StandardCharsets.UTF_8)).yes();
+    }
+
+    /** How many pages {@link #keys} has. An object is always on the same one. */
+    public int pagesOfKeys() {
+        return shards() * PAGES_OF_A_SHARD;
+    }
+
+    /** Some keys of the objects that are stored under this class name, for a process that has no room for all. */
+    public List<String> keys(String storedName, int page) {
+        Ref shard = Ref.of(storedName, Integer.toString(page / PAGES_OF_A_SHARD));
+        Out share = new Out().varint(page % PAGES_OF_A_SHARD).varint(PAGES_OF_A_SHARD);
+        List<String> keys = new ArrayList<>();
+        for (In in = new In(ask(Op.LIST, shard, share.toBytes()).payload()); in.remaining() > 0; ) {
+            keys.add(Ref.read(in).key());
+        }
+        return keys;
     }
 
     /** Passes on every object as it was at one moment during the call; see {@link BackupExports}. One at a time. */
@@ -139,8 +158,12 @@ public final class SavedStates {
     }
 
     private Reply ask(Op op, int shard, byte[] payload) {
+        return ask(op, Ref.of("", Integer.toString(shard)), payload);
+    }
+
+    private Reply ask(Op op, Ref shard, byte[] payload) {
         ThreadSegment segment = runtime.segment();
-        Reply reply = CallParts.of(segment).calls().perform(segment, op, Ref.of("", Integer.toString(shard)), payload);
+        Reply reply = CallParts.of(segment).calls().perform(segment, op, shard, payload);
         if (reply.kind() == Reply.Kind.FAILED) {
             throw new ThreadFailedError(reply.text());
         }

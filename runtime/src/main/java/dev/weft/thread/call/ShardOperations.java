@@ -19,6 +19,7 @@ import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /** Runs each {@link Op} that is for a whole shard, on its primary. */
@@ -61,7 +62,7 @@ public final class ShardOperations {
                 return ELSEWHERE;
             }
             return switch (op) {
-                case LIST -> list(segment, shard, route.ref.type());
+                case LIST -> list(segment, shard, route.ref.type(), new In(payload));
                 case IS_EMPTY -> Reply.of(local.shards().isEmpty(shard));
                 case CUT -> exports.cut(segment.id.origin());
                 case RESUME -> exports.resume(segment.id.origin());
@@ -74,9 +75,13 @@ public final class ShardOperations {
         }
     }
 
-    private Reply list(ThreadSegment segment, int shard, String type) {
+    /** The request is empty, or names one of some equal shares of the shard. */
+    private Reply list(ThreadSegment segment, int shard, String type, In share) {
+        List<Ref> refs = share.remaining() == 0
+                ? local.shards().refs(shard, Ref.prefix(type))
+                : local.shards().refs(shard, Ref.prefix(type), share.count(), share.count());
         Out out = new Out();
-        for (Ref ref : local.shards().refs(shard, Ref.prefix(type))) {
+        for (Ref ref : refs) {
             ResidentObject resident = residents.get(shard, ref);
             if (resident == null || resident.holder() != segment || resident.exists()) {
                 ref.write(out);

@@ -10,6 +10,20 @@ Find `recheck/02`. A model's test found it.
 
 **Test.** `HttpApiTest.hundredsOfReadersOfALargeResultEndNoNode`.
 
-**Not tried.** A node still puts no bound on the replies that it makes at once, so Java clients can probably do the same.
-
 **Cost.** Readers of one call queue. No speed was measured.
+
+## Java clients did the same
+
+**How it showed.** Threads waited for one result whose copies together took 512 MB, and ended a node with a heap of 256 MB.
+
+**Fix.** `LargeTransfers` counts the bytes that have yet to leave. Past a sixteenth of the heap, a call waits before its method runs and before its result is
+copied, until its caller's member has nothing else waiting. So a slow caller uses up no other's turn. Only methods that have once given over 4 KB wait, and small calls
+still pass large ones. A result under 256 KB is counted too once its lane is full, or thousands of them would pile up there.
+
+Waiting after the copy would bound nothing. Dropping the copy and making it again would run `writeObject` twice.
+
+**Test.** `MemoryTest.manyReadersOfOneResultEndNoNode`.
+
+**Cost.** Such a call may wait with its monitor held, and others then queue for it. A result of over 4 KB takes the loop lock once more.
+
+**Not bounded.** Arguments that wait on a node, thrown exceptions, the results of `join`, and results that a method has made before it waits.

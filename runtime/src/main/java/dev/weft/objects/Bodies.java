@@ -135,6 +135,7 @@ final class Bodies implements Application {
                 return id == TimerCalls.FIRE ? fire(frame, identity, in) : Messages.noSuchOperation();
             }
             frame.setMethod(operation.method);
+            awaitRoomForResult(frame, operation);
             @Nullable Object[] arguments = messages.arguments(in);
             Dispatch.exposeFor(operation);
             Contexts contexts = space.contexts;
@@ -146,6 +147,7 @@ final class Bodies implements Application {
                 result = contexts == null
                         ? operation.run(frame, arguments)
                         : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+                awaitRoomForResult(frame, operation);
             } catch (Throwable thrown) {
                 if (!frame.isDead()) {
                     refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
@@ -161,6 +163,12 @@ final class Bodies implements Application {
         } finally {
             SemaphorePermits.settle(frame);
             identity.left();
+        }
+    }
+
+    private static void awaitRoomForResult(Frame frame, Operation operation) {
+        if (frame.segment != null) {
+            frame.segment.calls.awaitRoomForResult(operation.method);
         }
     }
 

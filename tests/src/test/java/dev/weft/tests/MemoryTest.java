@@ -1,5 +1,7 @@
 package dev.weft.tests;
 
+import static dev.weft.tests.harness.Promises.joinAll;
+import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +32,46 @@ class MemoryTest {
         int size() {
             return table.length;
         }
+    }
+
+    @Shared
+    static class Bulletin {
+        private byte[] page = {};
+        private int readers;
+
+        synchronized byte[] awaitPage() throws InterruptedException {
+            readers++;
+            while (page.length == 0) {
+                wait();
+            }
+            return page;
+        }
+
+        synchronized int readers() {
+            return readers;
+        }
+
+        synchronized void publish(int size) {
+            page = new byte[size];
+            notifyAll();
+        }
+    }
+
+    /** recheck/02. The copies together are twice the heap. The smaller ones would travel whole. */
+    @Test
+    void manyReadersOfOneResultEndNoNode() throws Exception {
+        String evictions = Faults.evictions();
+        for (int size : List.of(2 << 20, 250 << 10)) {
+            int audience = (512 << 20) / size;
+            Bulletin bulletin = Weft.get(Bulletin.class, "of " + size);
+            List<LogicalThread<Integer>> readers = startMany(audience, () -> bulletin.awaitPage().length);
+            while (bulletin.readers() < audience) {
+                Thread.sleep(10);
+            }
+            bulletin.publish(size);
+            assertThat(joinAll(readers)).containsOnly(size);
+        }
+        assertThat(Faults.evictions()).isEqualTo(evictions);
     }
 
     @Test

@@ -2,8 +2,10 @@ package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.inspect.MethodName;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
+import dev.weft.thread.head.OpenCalls.ResultGate;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.message.Message.Call;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs each call that {@link Arrivals} has taken in, on its thread's one Java thread here, and sends the reply. */
 public final class IncomingCalls {
     /** A call from another member. It is the step that finds the object, and then the one that sends the reply. */
-    private final class Incoming extends Route implements BooleanSupplier {
+    private final class Incoming extends Route implements BooleanSupplier, ResultGate {
         final long caller;
 
         /** The depth of the call that this one runs on top of. */
@@ -34,6 +36,11 @@ public final class IncomingCalls {
             super(segment, call.op(), call.ref(), call.delayMillis());
             caller = segment.calls.caller();
             depthBelow = segment.stack.depth();
+        }
+
+        @Override
+        public void await(MethodName method) {
+            transfers.awaitRoom(segment, caller, method);
         }
 
         @Override
@@ -95,6 +102,7 @@ public final class IncomingCalls {
         Incoming call = new Incoming(segment, message);
         segment.stack.setDepth(message.depth());
         ThreadContext.Attached attached = app.context().attach(segment.calls.context());
+        ResultGate outerGate = segment.calls.setResultGate(call);
         Reply reply;
         try {
             byte[] payload = transfers.whole(segment, call.op, message.payload());
@@ -104,9 +112,10 @@ public final class IncomingCalls {
             reply = refusal(segment, e);
         } finally {
             segment.stack.setDepth(call.depthBelow);
+            segment.calls.setResultGate(outerGate);
             segment.calls.setContext(attached == null ? Reply.EMPTY : attached.detach());
         }
-        call.reply = transfers.sendAhead(segment, call.caller, call.op, reply);
+        call.reply = transfers.sendAhead(call, call.caller, reply);
         segment.await(call);
         return call.keepsThread;
     }

@@ -1,13 +1,14 @@
 package dev.weft.thread.call;
 
+import dev.weft.inspect.MethodName;
 import dev.weft.link.Links.Lane;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.message.Message.Piece;
 import dev.weft.thread.message.Message.PieceTaken;
-import dev.weft.thread.message.Messenger;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
@@ -17,10 +18,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends large arguments and results ahead of their thread, a few pieces at a time. Whole, they would be copied under
@@ -30,6 +36,10 @@ import java.util.function.LongPredicate;
  * their lane, with an empty payload. A thread therefore has at most one such value on its way to a member.
  *
  * <p>While pieces move, the waiting threads count as making progress. When none does, their {@link Deadlines} run.
+ *
+ * <p>A result is a copy, and thousands of threads may want one at once. So while much is on its way out, a method that
+ * has given a sizeable result takes turns with the others of its caller's member, before it runs and before its result
+ * is copied. That waits only for the network, and never for another member's values.
  */
 public final class LargeTransfers {
     public static final int PIECE_BYTES = 64 << 10;
@@ -37,6 +47,14 @@ public final class LargeTransfers {
 
     /** Pieces that one peer has not yet taken. It is twice a lane's window, so that the lane stays full. */
     public static final int WINDOW = 8;
+
+    /** A result of this size is too large for each live thread to have a copy. */
+    private static final int SIZEABLE_BYTES = 4 << 10;
+
+    /** A lane that has this much in it takes no more sizeable results whole. */
+    private static final long FULL_LANE_BYTES = 2 << 20;
+
+    private static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private static final long STALLED_NANOS = 400 * Limits.MILLI;
 
@@ -64,6 +82,9 @@ public final class LargeTransfers {
         /** The threads whose pieces the peer may hold, and whose heads have not followed yet. */
         final List<ThreadSegment> ahead = new ArrayList<>();
 
+        /** The threads that wait to make a result for the peer, oldest first. */
+        final SequencedSet<ThreadSegment> waitingForRoom = new LinkedHashSet<>();
+
         long piecesSent;
         int untaken;
         long movedNanos;
@@ -81,16 +102,21 @@ public final class LargeTransfers {
     }
 
     private final Loop loop;
-    private final Messenger messenger;
+    private final LocalMember local;
     private final ThreadSegments segments;
     private final LongPredicate isGone;
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private final Map<ThreadId, Receiving> received = new LinkedHashMap<>();
+    private final Set<MethodName> givesSizeableResults = ConcurrentHashMap.newKeySet();
+
+    /** The size of the values that have pieces left to send. Written under the lock. */
+    private volatile long outgoingBytes;
+
     private boolean ticking;
 
-    public LargeTransfers(Loop loop, Messenger messenger, ThreadSegments segments, LongPredicate isGone) {
+    public LargeTransfers(Loop loop, LocalMember local, ThreadSegments segments, LongPredicate isGone) {
         this.loop = loop;
-        this.messenger = messenger;
+        this.local = local;
         this.segments = segments;
         this.isGone = isGone;
     }
@@ -108,10 +134,61 @@ public final class LargeTransfers {
         return value;
     }
 
-    Reply sendAhead(ThreadSegment segment, long to, Op op, Reply reply) {
-        return reply.payload().length <= LARGEST_WHOLE_BYTES
-                ? reply
-                : new Reply(reply.kind(), sendAhead(segment, to, op, reply.payload()));
+    Reply sendAhead(Route call, long to, Reply reply) {
+        int size = reply.payload().length;
+        if (size < SIZEABLE_BYTES || call.op != Op.INVOKE) {
+            return reply;
+        }
+        if (call.frame != null && call.frame.method() != null) {
+            givesSizeableResults.add(call.frame.method());
+        }
+        if (size <= LARGEST_WHOLE_BYTES && !isFull(to)) {
+            return reply;
+        }
+        send(call.segment, to, reply.payload());
+        return new Reply(reply.kind(), Reply.EMPTY);
+    }
+
+    private boolean isFull(long to) {
+        try (var _ = loop.lock()) {
+            return local.links.backlog(to, Lane.THREADS) > FULL_LANE_BYTES;
+        }
+    }
+
+    /** On the segment's own thread, without the lock. */
+    void awaitRoom(ThreadSegment segment, long caller, MethodName method) {
+        if (outgoingBytes > ROOM_BYTES && givesSizeableResults.contains(method)) {
+            segment.await(() -> hasRoom(segment, streams.get(caller)));
+        }
+    }
+
+    private boolean hasRoom(ThreadSegment segment, @Nullable Stream stream) {
+        if (stream == null) {
+            return true;
+        }
+        if (!hasRoom(stream)) {
+            stream.waitingForRoom.add(segment);
+            return false;
+        }
+        stream.waitingForRoom.remove(segment);
+        offerRoom(stream);
+        return true;
+    }
+
+    private boolean hasRoom(Stream stream) {
+        return outgoingBytes <= ROOM_BYTES || stream.waiting.isEmpty();
+    }
+
+    /** One at a time, since each may use it up. */
+    private void offerRoom(Stream stream) {
+        if (!stream.waitingForRoom.isEmpty() && hasRoom(stream)) {
+            stream.waitingForRoom.getFirst().wake();
+        }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // under the lock
+    private void count(long bytes) {
+        outgoingBytes += bytes;
     }
 
     private void send(ThreadSegment segment, long to, byte[] value) {
@@ -121,13 +198,14 @@ public final class LargeTransfers {
             sending = new Sending(segment, value, stream.piecesSent);
             stream.waiting.add(sending);
             stream.ahead.add(segment);
+            count(value.length);
             pump(to, stream);
         }
         segment.await(() -> sending.sent == value.length);
     }
 
     private Stream open(long to) {
-        messenger.expect(to, 1);
+        local.expect(to, 1);
         startTicking();
         return new Stream();
     }
@@ -138,15 +216,22 @@ public final class LargeTransfers {
             int from = sending.sent;
             sending.sent = Math.min(from + PIECE_BYTES, sending.value.length);
             byte[] bytes = Arrays.copyOfRange(sending.value, from, sending.sent);
-            messenger.send(to, Lane.THREADS, new Piece(sending.segment.id, from == 0, bytes));
+            local.send(to, Lane.THREADS, new Piece(sending.segment.id, from == 0, bytes));
             stream.piecesSent++;
             stream.untaken++;
             stream.movedNanos = loop.nanoTime();
             if (sending.sent == sending.value.length) {
                 stream.waiting.remove();
-                sending.segment.wake();
+                finish(sending);
+                offerRoom(stream);
             }
         }
+    }
+
+    private void finish(Sending sending) {
+        sending.sent = sending.value.length;
+        count(-sending.value.length);
+        sending.segment.wake();
     }
 
     public void taken(long from) {
@@ -159,23 +244,28 @@ public final class LargeTransfers {
 
     /** Returns whether the stream is over. */
     private boolean tend(long to, Stream stream) {
-        stream.waiting.removeIf(sending -> sending.segment.death() != null);
+        boolean gone = isGone.test(to);
+        for (Sending sending : List.copyOf(stream.waiting)) {
+            if (gone || sending.segment.death() != null) {
+                stream.waiting.remove(sending);
+                finish(sending);
+            }
+        }
+        stream.waitingForRoom.removeIf(segment -> segment.death() != null);
+        offerRoom(stream);
         stream.ahead.removeIf(segment -> {
             if (segment.death() != null) {
-                messenger.send(to, Lane.THREADS, new Piece(segment.id, true, Reply.EMPTY));
+                local.send(to, Lane.THREADS, new Piece(segment.id, true, Reply.EMPTY));
             }
             return segment.death() != null || !segment.hasHead() || segments.get(segment.id) != segment;
         });
-        boolean gone = isGone.test(to);
         if (gone) {
-            for (Sending sending = stream.waiting.poll(); sending != null; sending = stream.waiting.poll()) {
-                sending.sent = sending.value.length;
-                sending.segment.wake();
-            }
+            stream.waitingForRoom.forEach(ThreadSegment::wake);
         } else if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
             stream.waiting.forEach(sending -> sending.segment.progress.stall(loop.nanoTime()));
+            stream.waitingForRoom.forEach(segment -> segment.progress.stall(loop.nanoTime()));
         }
-        return gone || (stream.untaken == 0 && stream.ahead.isEmpty());
+        return gone || (stream.untaken == 0 && stream.ahead.isEmpty() && stream.waitingForRoom.isEmpty());
     }
 
     // The receiver
@@ -194,7 +284,7 @@ public final class LargeTransfers {
         if (value != null) {
             value.pieces.add(piece.bytes());
         }
-        messenger.send(from, Lane.THREADS, new PieceTaken());
+        local.send(from, Lane.THREADS, new PieceTaken());
     }
 
     /** The thread's call or return has come, whether or not anything will take it up. */
@@ -247,7 +337,7 @@ public final class LargeTransfers {
         streams.entrySet().removeIf(of -> {
             boolean over = tend(of.getKey(), of.getValue());
             if (over) {
-                messenger.expect(of.getKey(), -1);
+                local.expect(of.getKey(), -1);
             }
             return over;
         });

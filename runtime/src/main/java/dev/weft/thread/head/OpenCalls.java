@@ -1,5 +1,6 @@
 package dev.weft.thread.head;
 
+import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Reply;
@@ -7,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that one thread has open on one member, outgoing and incoming. Guarded by the loop lock. */
 public final class OpenCalls {
+    /** Holds back a call from another member while there is no room for its result. */
+    public interface ResultGate {
+        void await(MethodName method);
+    }
+
+    /** That of the innermost incoming call. Only the segment's own thread uses it. */
+    private ResultGate resultGate = _ -> {};
+
     /** The innermost operation that began here and has not ended. Its own thread writes it without the lock. */
     @Nullable
     PendingCall pending;
@@ -32,6 +41,18 @@ public final class OpenCalls {
 
     /** The application's thread-local context that the head has brought, or is about to take away. */
     byte[] context = Reply.EMPTY;
+
+    /** Returns the one that it replaces. */
+    public ResultGate setResultGate(ResultGate gate) {
+        ResultGate outer = resultGate;
+        resultGate = gate;
+        return outer;
+    }
+
+    /** Comes before the method runs, and before its result is copied. On the segment's own thread, without the lock. */
+    public void awaitRoomForResult(MethodName method) {
+        resultGate.await(method);
+    }
 
     public void waitedToJoin(int millis) {
         waitedMillis = millis;

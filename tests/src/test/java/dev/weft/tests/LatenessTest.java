@@ -15,8 +15,15 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +48,86 @@ class LatenessTest {
         } finally {
             doomed.forEach(Faults::start);
         }
+    }
+
+    @Test
+    @KnownBug("leads/07")
+    void anInterruptIsInTimeWhileItsSendersSaveIsStalled() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box log = boxes.getFirst();
+        List<String> backups = List.of(boxes.get(1).node(), boxes.get(2).node());
+        LogicalThread<?> sleeper = Weft.start(InterruptTest::sleepUntilInterruptedThenUndisturbed);
+        backups.forEach(Faults::pause);
+        try {
+            Weft.start(() -> log.call(() -> {
+                log.add(1);
+                sleeper.interrupt();
+                return null;
+            }));
+            sleeper.join(INTERRUPT_LIMIT.multipliedBy(3));
+        } finally {
+            backups.forEach(Faults::resume);
+            sleeper.interrupt();
+        }
+    }
+
+    @Test
+    @KnownBug("dead-waiter")
+    void anOrdinaryThreadThatDiesInAWaitHasItsErrorInTimeThoughTheHolderStays() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Box dock = boxes.get(0);
+        Box victim = boxes.get(1);
+        String doomed = victim.node();
+        AtomicBoolean cleanedUp = new AtomicBoolean();
+        FutureTask<Long> waiter = new FutureTask<>(() -> {
+            synchronized (dock) {
+                try {
+                    return victim.call(() -> dock.awaitCount(dock.add(1) + 1));
+                } finally {
+                    cleanedUp.set(true);
+                }
+            }
+        });
+        Thread.ofPlatform().daemon().start(waiter);
+        dock.awaitCount(1);
+        synchronized (dock) {
+            Faults.kill(doomed);
+            assertThatThrownBy(() -> waiter.get(FAILURE_LIMIT.toSeconds(), TimeUnit.SECONDS))
+                    .hasCauseInstanceOf(ThreadFailedError.class);
+        }
+        assertThat(cleanedUp).isTrue();
+    }
+
+    @Shared
+    static class Index {
+        private final Map<String, Long> entries = new HashMap<>();
+
+        synchronized void fill(int count) {
+            IntStream.range(0, count).forEach(i -> entries.put("an entry's key " + i, 0L));
+        }
+
+        synchronized void put(String key, long value) {
+            entries.put(key, value);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "large-change", racy = true)
+    void aSmallChangeToALargeStateCostsAboutWhatItDoesInASmallOne() {
+        assertThat(quickestPut(200_000)).isLessThan(quickestPut(10).multipliedBy(3));
+    }
+
+    private static Duration quickestPut(int entries) {
+        Index index = Weft.get(Index.class, "of " + entries);
+        index.fill(entries);
+        return IntStream.range(0, 10)
+                .mapToObj(i -> {
+                    long start = System.nanoTime();
+                    index.put("changed", i);
+                    return since(start);
+                })
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     @Shared

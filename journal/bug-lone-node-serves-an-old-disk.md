@@ -12,4 +12,5 @@ the earlier terms' last records readable. The report goes out with each sync, an
 **Tests.** `DisksTest.aLoneNodeDoesNotServeADiskThatLacksOnlyItsLastSave`, and in `LostDisksTest`, `aLoneNodeRefusesADiskThatLacksItsLastWrite` and
 `aLoneNodeAcknowledgesNoWriteThatTheControllersHaveNotHeardOf`. The earlier test had a write acknowledged while all controllers were dead, which is now what must not happen.
 
-**Cost.** Each save of a cluster of one node waits for an entry in the controllers' log, and stops while they elect a leader. Larger clusters pay nothing. No format changes.
+**Cost.** Each save of a cluster of one node waits for an entry in the controllers' log, and stops while they elect a leader. On three cores of a crowded machine, one caller's write took 13 to 40 ms, and 5 ms before.
+In two kills and two pauses of the leading controller, the slowest took under 1 s and none failed. Larger clusters pay nothing. No format changes.

@@ -194,10 +194,12 @@ public final class Hooks {
         return identity != null && frameIn(identity) == null && identity.mayBeLive();
     }
 
-    public static @Nullable Object inside(Object outer, MethodHandle method, Object self, @Nullable Object[] arguments)
-            throws Throwable {
+    /** {@code self} is null for a static method. */
+    public static @Nullable Object inside(
+            Object outer, MethodHandle method, @Nullable Object self, @Nullable Object[] arguments) throws Throwable {
+        MethodHandle fixed = method.asFixedArity();
         return ObjectSpace.currentDispatch()
-                .inside(Identity.require(outer), method.asFixedArity().bindTo(self), arguments);
+                .inside(Identity.require(outer), self == null ? fixed : fixed.bindTo(self), arguments);
     }
 
     // Fields

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that can be asked of a shared object: a method, or the reading or writing of a field. */
@@ -58,6 +59,11 @@ public final class Operation {
     /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
     public static String methodKey(String owner, String signature) {
         return owner + "." + signature;
+    }
+
+    /** Whether a method of this name and these modifiers is a static lambda body, as Kotlin makes them. */
+    public static boolean isKotlinLambda(String name, int modifiers) {
+        return Modifier.isStatic(modifiers) && Modifier.isPrivate(modifiers) && name.contains("$lambda");
     }
 
     public static String getterKey(String owner, String field) {
@@ -129,10 +135,24 @@ public final class Operation {
         Class<?> owner = member.getDeclaringClass();
         MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(owner, MethodHandles.lookup());
         MethodHandle direct = member instanceof Method declared
-                ? lookup.unreflectSpecial(declared, owner).asFixedArity()
+                ? link(lookup, declared)
                 : writes ? lookup.unreflectSetter((Field) member) : lookup.unreflectGetter((Field) member);
         return direct.asSpreader(Object[].class, direct.type().parameterCount() - 1)
                 .asType(SHAPE);
+    }
+
+    /** A static lambda body gets the body in place of its first argument of that class, which has come as a handle. */
+    private static MethodHandle link(MethodHandles.Lookup lookup, Method method) throws IllegalAccessException {
+        Class<?> owner = method.getDeclaringClass();
+        if (!Modifier.isStatic(method.getModifiers())) {
+            return lookup.unreflectSpecial(method, owner).asFixedArity();
+        }
+        MethodHandle direct = lookup.unreflect(method).asFixedArity();
+        int self = direct.type().parameterList().indexOf(owner);
+        int[] order = IntStream.range(0, method.getParameterCount())
+                .map(index -> index == self ? 0 : index + 1)
+                .toArray();
+        return MethodHandles.permuteArguments(direct, direct.type().insertParameterTypes(0, owner), order);
     }
 
     @Override

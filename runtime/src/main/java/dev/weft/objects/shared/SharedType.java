@@ -153,7 +153,9 @@ public final class SharedType {
         for (Method method : owner.getDeclaredMethods()) {
             // A bridge overrides too: a caller whose class lacks it must reach it, and not the method that it
             // overrides.
-            if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0) {
+            if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0
+                    || (Operation.isKotlinLambda(method.getName(), method.getModifiers())
+                            && List.of(method.getParameterTypes()).contains(owner))) {
                 String signature = method.getName()
                         + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                                 .descriptorString();

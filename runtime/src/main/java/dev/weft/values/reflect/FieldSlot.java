@@ -3,10 +3,15 @@ package dev.weft.values.reflect;
 import dev.weft.values.format.Primitive;
 import java.lang.reflect.Field;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes one field. A primitive travels as the bits of a long, so that it need not be boxed. */
 public final class FieldSlot {
+    /** What Scala 3 keeps in a lazy val's field while a thread works the value out. */
+    private static final Set<String> UNDER_WAY =
+            Set.of("scala.runtime.LazyVals$Evaluating$", "scala.runtime.LazyVals$Waiting");
+
     private final Field field;
     private final Primitive primitive;
     private final long offset;
@@ -14,6 +19,7 @@ public final class FieldSlot {
     private final Class<?> declarer;
     private final Class<?> type;
     private final int width;
+    private final boolean isLazyVal;
 
     public FieldSlot(Field field) {
         this.field = field;
@@ -22,6 +28,7 @@ public final class FieldSlot {
         this.primitive = Primitive.of(type);
         this.width = primitive.width();
         this.offset = RawMemory.offset(field);
+        this.isLazyVal = type == Object.class && field.getName().contains("$lzy");
     }
 
     public static FieldSlot of(Class<?> owner, String name) {
@@ -63,7 +70,14 @@ public final class FieldSlot {
 
     /** The field's value, boxed if it is a primitive. */
     public @Nullable Object get(Object owner) {
-        return isReference() ? RawMemory.getReference(checked(owner), offset) : primitive.box(bits(owner));
+        return isReference()
+                ? unlessUnderWay(RawMemory.getReference(checked(owner), offset))
+                : primitive.box(bits(owner));
+    }
+
+    /** Such a mark stands for a thread, as a lock's holder does, and a copy that had it would wait for ever. */
+    private @Nullable Object unlessUnderWay(@Nullable Object value) {
+        return isLazyVal && value != null && UNDER_WAY.contains(value.getClass().getName()) ? null : value;
     }
 
     /** The value of a field that is never null. */
@@ -79,7 +93,7 @@ public final class FieldSlot {
         if (value != null && !type.isInstance(value)) {
             throw Fields.mismatch(field, value);
         }
-        RawMemory.putReference(checked(owner), offset, value);
+        RawMemory.putReference(checked(owner), offset, unlessUnderWay(value));
     }
 
     public void copy(Object from, Object to) {

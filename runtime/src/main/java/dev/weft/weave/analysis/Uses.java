@@ -34,6 +34,19 @@ public final class Uses {
         return of(producer, new HashSet<>());
     }
 
+    /** Whether the value goes straight to a method of the JDK's that a copy from a shared object's field would refuse. */
+    public boolean isChangedAtOnce(int producer) {
+        Operands.Value value = operands.output(producer);
+        return value != null
+                && value.consumers.stream()
+                        .anyMatch(consumer -> listing.at(consumer) instanceof InvokeInstruction call
+                                && call.opcode() != Opcode.INVOKESTATIC
+                                && call.owner().asInternalName().startsWith("java/")
+                                && operands.input(consumer, 0) == value
+                                && !Use.onlyReads(call.name().stringValue())
+                                && !Use.givesView(call.name().stringValue()));
+    }
+
     private Use of(int producer, Set<Integer> following) {
         Operands.Value value = operands.output(producer);
         if (value == null || (value.type != null && value.type.isPrimitive()) || !following.add(producer)) {

@@ -1,29 +1,38 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.Use;
 import dev.weft.weave.analysis.Polls;
+import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
+import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LocalVariable;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
 
-/** The start of an instance method that may belong to a shared object, which sends the call where it must run. */
+/** The start of a method or a lambda that may belong to a shared object, which sends the call where it must run. */
 final class Prologues {
     private static final Set<String> TASK_METHODS = Names.words("run call get compute");
 
     private Prologues() {}
 
     static void write(WovenMethod site) {
+        if (site.is(ClassFile.ACC_STATIC) && site.owner.shareable) {
+            kotlinLambda(site);
+        }
         if (site.is(ClassFile.ACC_STATIC | ClassFile.ACC_BRIDGE)
                 || site.isNamed(Names.CONSTRUCTOR)
                 || site.isNamed("finalize")) {
@@ -110,11 +119,68 @@ final class Prologues {
         finish(site, "inside", here);
     }
 
+    /**
+     * Kotlin's lambda bodies are static, and take their object as an argument. One that could only be refused elsewhere is
+     * sent to that object, as a method is. Any other runs where it is called, so that its arguments are not copied.
+     */
+    private static void kotlinLambda(WovenMethod site) {
+        MethodTypeDesc type = site.method.methodTypeSymbol();
+        int index = type.parameterList().indexOf(site.owner.desc);
+        if (index < 0
+                || site.owner.info.isInterface()
+                || !Operation.isKotlinLambda(
+                        site.method.methodName().stringValue(),
+                        site.method.flags().flagsMask())) {
+            return;
+        }
+        CodeBuilder code = site.code;
+        int self = code.parameterSlot(index);
+        if (site.listing.elements.stream()
+                .noneMatch(element -> element instanceof LocalVariable local
+                        && local.slot() == self
+                        && local.name().equalsString("this$0"))) {
+            return;
+        }
+        Label here = code.newLabel();
+        code.aload(self);
+        if (needsItsObject(site, self)) {
+            site.hook("frameOf");
+            code.ifnonnull(here).aload(self);
+            code.loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
+            finish(site, "call", here);
+        } else {
+            site.hook("isOutside");
+            code.ifeq(here).aload(self).loadConstant(handle(site)).aconst_null();
+            finish(site, "inside", here);
+        }
+    }
+
+    /** Whether it changes a field's value, or may do so and has no argument whose copy could be changed in vain. */
+    private static boolean needsItsObject(WovenMethod site, int self) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        boolean copiesDo =
+                site.method.methodTypeSymbol().parameterList().stream().allMatch(hierarchy::isImmutable);
+        Uses uses = new Uses(site.listing, site.operands);
+        for (int i = 0; i < site.listing.size(); i++) {
+            if (site.listing.at(i) instanceof FieldInstruction read
+                    && read.opcode() == Opcode.GETFIELD
+                    && !hierarchy.isImmutable(read.typeSymbol())
+                    && site.listing.at(site.operands.producer(i, 0)) instanceof LoadInstruction load
+                    && load.slot() == self
+                    && (copiesDo ? uses.of(i) != Use.PEEK : uses.isChangedAtOnce(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static MethodHandleDesc handle(WovenMethod site) {
         return MethodHandleDesc.ofMethod(
-                site.owner.info.isInterface()
-                        ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
-                        : DirectMethodHandleDesc.Kind.SPECIAL,
+                site.is(ClassFile.ACC_STATIC)
+                        ? DirectMethodHandleDesc.Kind.STATIC
+                        : site.owner.info.isInterface()
+                                ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
+                                : DirectMethodHandleDesc.Kind.SPECIAL,
                 site.owner.desc,
                 site.method.methodName().stringValue(),
                 site.method.methodTypeSymbol());

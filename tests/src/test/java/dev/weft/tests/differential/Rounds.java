@@ -9,6 +9,7 @@ import dev.weft.tests.differential.programs.Escapes;
 import dev.weft.tests.differential.programs.Freight;
 import dev.weft.tests.differential.programs.Habits;
 import dev.weft.tests.differential.programs.Interrupts;
+import dev.weft.tests.differential.programs.KotlinLambdas;
 import dev.weft.tests.differential.programs.Language;
 import dev.weft.tests.differential.programs.LargeStates;
 import dev.weft.tests.differential.programs.Libraries;
@@ -57,6 +58,7 @@ public final class Rounds {
             Parking.class,
             Language.class,
             OwnThreads.class,
+            KotlinLambdas.class,
             Constructors.class,
             Subclasses.class,
             Escapes.class,

@@ -1,0 +1,74 @@
+package dev.weft.tests.differential.programs;
+
+import dev.weft.Shared;
+import dev.weft.tests.differential.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Lambdas as Kotlin compiles them: static bodies, which take their object as an argument. Shows connect3/09. */
+public final class KotlinLambdas {
+    private KotlinLambdas() {}
+
+    @Shared
+    static class Carrier {
+        void each(Consumer<Integer> to) {
+            to.accept(3);
+        }
+
+        List<String> collect(Consumer<List<String>> into) {
+            List<String> names = new ArrayList<>();
+            into.accept(names);
+            return names;
+        }
+    }
+
+    @Shared
+    static class Plan {
+        private final List<Integer> legs = new ArrayList<>();
+
+        private static void add$lambda$0(long more, Plan this$0, int leg) {
+            this$0.legs.add(leg + (int) more);
+        }
+
+        private static void name$lambda$1(Plan this$0, List<String> names) {
+            names.add("of " + this$0.legs.size() + " legs");
+        }
+
+        /** It is static, so that javac's own lambda does not enter the object. */
+        private static Consumer<Integer> adder(Plan plan) {
+            return leg -> add$lambda$0(10, plan, leg);
+        }
+
+        private static Consumer<List<String>> namer(Plan plan) {
+            return names -> name$lambda$1(plan, names);
+        }
+
+        synchronized List<Integer> byTask() {
+            CompletableFuture.completedFuture(2).thenAcceptAsync(adder(this)).join();
+            return legs;
+        }
+
+        synchronized List<Integer> byCallback(Carrier carrier) {
+            carrier.each(adder(this));
+            return legs;
+        }
+
+        synchronized List<String> names(Carrier carrier) {
+            return carrier.collect(namer(this));
+        }
+    }
+
+    public static Object aTaskChangesItsObjectsList(Run run) {
+        return run.get(Plan.class).byTask();
+    }
+
+    public static Object aCallbackChangesItsObjectsList(Run run) {
+        return run.get(Plan.class).byCallback(run.get(Carrier.class));
+    }
+
+    public static Object aCallbackThatOnlyReadsItsObjectChangesItsArgument(Run run) {
+        return run.get(Plan.class).names(run.get(Carrier.class));
+    }
+}

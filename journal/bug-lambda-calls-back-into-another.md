@@ -8,6 +8,9 @@ Finds `connect3/01` and `tools3/03`, and `connect3/08`, by models' tests.
 
 **Fix.** `OperationNames` names a numbered method by its `WholeCode`. Members that only hide each other all go by their classes' names, under which every member is now found too.
 
+My first hash left out the numbers of local classes and put nothing in their place, so within one version two lambdas ran each other's code (`recheck4/01`). Such a class now counts with its method, and bodies with equal
+hashes go by their order too, so no two share a name.
+
 **Test.** `OperationNamesTest`.
 
 **Cost.** Such a callback is refused if the two versions differ in that lambda, and so is an older caller's use of a member that has since been hidden. A shared class with such lambdas reads its class file once more.

@@ -17,5 +17,8 @@ filled. The result is checked against the entries from before, and undone if any
 **Traps.** Mending the set inside an `ImmutableSortedMap` first would give its keys other values, so maps come first. A bimap found all its keys and none of its values: my first version missed that. A
 small `ImmutableSet` finds its keys by luck, and keeps the old sum of their hashes. An inner set of a `LinkedHashMultimap` is not refilled, since that would change the order of all entries.
 
+**What the first fix broke.** It listed a `ContiguousSet` of 100 million numbers, which never loaded (`recheck4/02`); a table with more keys than its graph has bytes is now passed over. It refused, after any edit, a map that
+denies an expired key (`recheck4/03`); a key now counts as found if a table inside finds it. One that keeps such keys in arrays of its own is still refused until they are swept.
+
 **Open.** A table with none of a set's or a map's methods cannot be asked. One that cannot be mended, and was saved with no hash, is refused only if a key's layout has changed. Otherwise a key that had
 been changed in place, under the same classes, would keep released data from opening. An object that has stored its own hash code keeps it.

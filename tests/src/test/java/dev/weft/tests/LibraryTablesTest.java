@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.ImmutableBiMap;
@@ -22,6 +23,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.weft.RefusedError;
 import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.NoSharedObjects;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
 import dev.weft.wire.In;
@@ -29,11 +31,9 @@ import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,11 +49,7 @@ import org.junit.jupiter.api.Test;
 class LibraryTablesTest {
     private static int edition;
 
-    private final Values values =
-            new ValueCodec(getClass().getClassLoader(), (Values.References) Proxy.newProxyInstance(
-                    getClass().getClassLoader(),
-                    new Class<?>[] {Values.References.class},
-                    (_, method, _) -> method.getName().equals("identityMap") ? new IdentityHashMap<>() : null));
+    private final Values values = new ValueCodec(getClass().getClassLoader(), NoSharedObjects.REFERENCES);
 
     record Lane(int from) implements Comparable<Lane> {
         @Override
@@ -176,6 +172,14 @@ class LibraryTablesTest {
                         .containsExactly(20, 1);
             }
         }
+    }
+
+    /** Shows recheck4/02. */
+    @Test
+    void aSetThatWorksItsKeysOutIsNotListed() {
+        assertThat(afterTheEdit(() -> ContiguousSet.closedOpen(0L, 2_000_000_000L)).stream()
+                        .allMatch(copy -> copy.contains(17L)))
+                .isTrue();
     }
 
     @Test

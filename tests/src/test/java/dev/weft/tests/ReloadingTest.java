@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableMap;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -66,7 +65,11 @@ class ReloadingTest {
                     price.text = text;
                     price.amount = Integer.parseInt(text.replace(",", ""));
                 }
+                transient int twice = 2 * price.amount;
                 synchronized int amount() { return price.amount; }
+                synchronized int twice() { return twice; }
+                synchronized String text() { return price.text; }
+                synchronized int setAgain() { set("7"); return amount(); }
             }
 
             @Shared class Town {
@@ -132,6 +135,11 @@ class ReloadingTest {
                     print("helper", Weft.get(League.class, "helper")::show);
                     print("plain", Weft.get(Offer.class, "plain")::amount);
                     print("comma", Weft.get(Offer.class, "comma")::amount);
+                    if (args[0].equals("read")) {
+                        print("twice", Weft.get(Offer.class, "comma")::twice);
+                        print("text", Weft.get(Offer.class, "comma")::text);
+                        print("set again", Weft.get(Offer.class, "comma")::setAgain);
+                    }
                     print("tables", Tables::showAroundAnUndoing);
                     print("sorted ring", () -> Port.at(0).near() + " " + Port.at(1000).near());
                     print("ring", () -> Town.at(0).isNear(Town.at(1)));
@@ -178,10 +186,16 @@ class ReloadingTest {
         assertThat(reloaded).contains("plain: 1200");
     }
 
+    /** Shows read-object. */
     @Test
-    @KnownBug("read-object")
     void aReadObjectThatThrowsGivesNoWrongAnswer() {
         assertThat(reloaded).containsAnyOf("comma: 1200", "comma: failed");
+        assertThat(reloaded).contains("text: 1,200", "set again: 7");
+    }
+
+    @Test
+    void norDoesAnInitialiserThatReadsWhatItLeftUnset() {
+        assertThat(reloaded).containsPattern("twice: failed.*Offer.twice has had no value");
     }
 
     /** Shows tools/02. */

@@ -62,11 +62,18 @@ class TwoVersionsTest {
                     public Iterator<Stop> iterator() { return Arrays.stream(places).filter(Objects::nonNull).iterator(); }
                     public int size() { return 1; }
                 }
+                static class Expired extends AbstractMap<Stop, String> {
+                    final Map<Stop, String> all = new HashMap<>(Map.of(new Stop(1), "gone"));
+                    final List<String> log = new ArrayList<>();
+                    public Set<Entry<Stop, String>> entrySet() { return all.entrySet(); }
+                    public boolean containsKey(Object stop) { return false; }
+                }
                 enum Mode { AIR, RAIL, SEA }
                 @Shared static class Tables {
                     Object lanes = com.google.common.collect.Maps.toMap(
                             java.util.stream.IntStream.range(0, 20).mapToObj(Lane::of).toList(), Lane::from);
                     Object modes = com.google.common.collect.ImmutableSortedSet.copyOf(Mode.values());
+                    Object expired = new Expired(); // recheck4/03
                     Object stops = new OwnSet(new Stop(1));
                     public synchronized String toString() { return ""; }
                 }

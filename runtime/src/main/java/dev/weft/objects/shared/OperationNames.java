@@ -5,16 +5,16 @@ import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.WholeCode;
 import dev.weft.values.naming.FormerNames;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Gives a shared class's operations the names that they have in requests. A request from another version of the class must reach
@@ -24,7 +24,7 @@ import java.util.Optional;
  *   <li>A member goes by its signature, so it may move between superclasses or be overridden.
  *   <li>It is also found with its class's name in front. An overridden one has only that name, and so have all members that share a
  *       signature with one that they do not override.
- *   <li>A lambda's body goes by its code, since an edit may give its number to another.
+ *   <li>A lambda's body goes by its code, since an edit may give its number to another. Those with equal code go by their order too.
  * </ul>
  */
 final class OperationNames {
@@ -32,7 +32,7 @@ final class OperationNames {
 
     private final Class<?> type;
     private final Map<String, List<Named>> bySignature = new HashMap<>();
-    private final Map<Class<?>, Optional<ClassModel>> models = new HashMap<>();
+    private final Map<Class<?>, Map<String, String>> numbered = new HashMap<>();
 
     OperationNames(Class<?> type) {
         this.type = type;
@@ -40,7 +40,8 @@ final class OperationNames {
 
     /** Whatever overrides a method must come before it. */
     void add(String key, Member member, boolean writes, String signature) {
-        String name = isNumbered(member) ? byCode(member, signature) : signature;
+        String name =
+                isNumbered(member) ? byCode(member.getDeclaringClass()).getOrDefault(signature, signature) : signature;
         bySignature.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Named(key, member, writes));
     }
 
@@ -50,15 +51,23 @@ final class OperationNames {
                 && WholeCode.isNumbered(member.getName());
     }
 
-    private String byCode(Member member, String signature) {
-        Class<?> owner = member.getDeclaringClass();
-        Optional<ClassModel> model = models.computeIfAbsent(owner, _ -> Optional.ofNullable(ClassFiles.maybeOf(owner)));
-        for (MethodModel method : model.map(ClassModel::methods).orElse(List.of())) {
-            if (signature.equals("" + method.methodName() + method.methodType())) {
-                return WholeCode.of(method, owner.getClassLoader()) + WholeCode.unnumbered("" + method.methodType());
+    /** The names of a class's numbered methods, by their signatures. No two are equal. */
+    private Map<String, String> byCode(Class<?> owner) {
+        return numbered.computeIfAbsent(owner, _ -> {
+            Map<String, String> names = new HashMap<>();
+            Map<String, Integer> twins = new HashMap<>();
+            List<MethodModel> methods = Stream.ofNullable(ClassFiles.maybeOf(owner))
+                    .flatMap(model -> model.methods().stream())
+                    .filter(method -> WholeCode.isNumbered("" + method.methodName()))
+                    .sorted(Comparator.comparing(method -> "" + method.methodName()))
+                    .toList();
+            for (MethodModel method : methods) {
+                String code =
+                        WholeCode.of(method, owner.getClassLoader()) + WholeCode.unnumbered("" + method.methodType());
+                names.put("" + method.methodName() + method.methodType(), code + twins.merge(code, 1, Integer::sum));
             }
-        }
-        return signature;
+            return names;
+        });
     }
 
     void addTo(Map<String, Operation> byKey, Long2ObjectMap<Operation> byId) {
@@ -77,13 +86,13 @@ final class OperationNames {
         });
     }
 
-    /** Whether the first overrides the other, or has the same code. */
+    /** Whether the first overrides the other. */
     private static boolean standsFor(Member first, Member other) {
         boolean isVisible = (other.getModifiers() & (Modifier.PUBLIC | Modifier.PROTECTED)) != 0
                 || (!Modifier.isPrivate(other.getModifiers())
                         && first.getDeclaringClass()
                                 .getPackageName()
                                 .equals(other.getDeclaringClass().getPackageName()));
-        return isNumbered(other) || (other instanceof Method && isVisible && !Modifier.isPrivate(first.getModifiers()));
+        return other instanceof Method && isVisible && !Modifier.isPrivate(first.getModifiers());
     }
 }

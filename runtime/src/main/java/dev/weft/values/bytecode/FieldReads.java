@@ -21,19 +21,30 @@ import java.util.Set;
 public final class FieldReads {
     private static final int MOST_METHODS = 100;
 
+    private final Opcode kind;
     private final ClassLoader loader;
     private final Set<String> fields = new HashSet<>();
     private final Set<String> methods = new HashSet<>();
     private final Map<String, Optional<ClassModel>> classes = new HashMap<>();
     private final ArrayDeque<CodeElement> due = new ArrayDeque<>();
 
-    private FieldReads(ClassLoader loader) {
+    private FieldReads(Opcode kind, ClassLoader loader) {
+        this.kind = kind;
         this.loader = loader;
     }
 
     /** The fields' names. */
     public static Set<String> of(List<CodeElement> code, ClassLoader loader) {
-        FieldReads reads = new FieldReads(loader);
+        return of(Opcode.GETFIELD, code, loader);
+    }
+
+    /** The same for the fields that it assigns. */
+    public static Set<String> assignedBy(List<CodeElement> code, ClassLoader loader) {
+        return of(Opcode.PUTFIELD, code, loader);
+    }
+
+    private static Set<String> of(Opcode kind, List<CodeElement> code, ClassLoader loader) {
+        FieldReads reads = new FieldReads(kind, loader);
         reads.due.addAll(code);
         while (!reads.due.isEmpty()) {
             reads.look(reads.due.poll());
@@ -44,7 +55,7 @@ public final class FieldReads {
     private void look(CodeElement element) {
         switch (element) {
             case FieldInstruction access
-            when access.opcode() == Opcode.GETFIELD -> fields.add(access.name().stringValue());
+            when access.opcode() == kind -> fields.add(access.name().stringValue());
             case InvokeInstruction call ->
                 enter(
                         call.owner().asSymbol(),

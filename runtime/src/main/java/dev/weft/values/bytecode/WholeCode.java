@@ -1,10 +1,12 @@
 package dev.weft.values.bytecode;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -12,6 +14,9 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class WholeCode {
     private static final Pattern NUMBER = Pattern.compile("(\\$|(?<=lambda)-)\\d+");
     private static final Pattern NUMBERED = Pattern.compile("lambda\\$.*|.*(\\$|lambda-)\\d+(\\$adapted)?");
+
+    /** In a descriptor: a class that is numbered or is inside one, up to the end of the last numbered name. */
+    private static final Pattern LOCAL = Pattern.compile("L([^;]*\\$\\d[^;$]*)[^;]*;");
 
     private final ClassLoader loader;
 
@@ -82,14 +90,17 @@ public final class WholeCode {
     private String describe(MethodModel method) {
         ClassModel owner = method.parent().orElseThrow();
         return once(owner.thisClass().asInternalName() + "." + method.methodName() + method.methodType(), () -> {
-            StringBuilder text = new StringBuilder(Jumps.of(method, loader));
+            StringBuilder text =
+                    new StringBuilder(Jumps.of(method, loader)).append(homes(Stream.of("" + method.methodType())));
             Map<Label, Integer> places = new HashMap<>();
             int count = 0;
             for (CodeElement element : ClassFiles.code(method)) {
                 if (element instanceof LabelTarget target) {
                     places.put(target.label(), count);
                 } else if (element instanceof Instruction instruction) {
-                    text.append(describe(instruction, owner)).append('\n');
+                    text.append(describe(instruction, owner))
+                            .append(homes(typesIn(instruction)))
+                            .append('\n');
                     count++;
                 }
             }
@@ -100,7 +111,7 @@ public final class WholeCode {
                                 .map(places::get)
                                 .toList())
                         .append(range.catchType()
-                                .map(type -> unnumbered(type.asInternalName()))
+                                .map(type -> unnumbered(type.asInternalName()) + home(type.asInternalName()))
                                 .orElse(""));
             }
             return text.toString();
@@ -125,6 +136,46 @@ public final class WholeCode {
                                 .collect(Collectors.joining(" "));
             default -> unnumbered(plain);
         };
+    }
+
+    /** The descriptors of the types that it names. */
+    private static Stream<String> typesIn(Instruction instruction) {
+        return switch (instruction) {
+            case FieldInstruction access -> Stream.of(descriptor(access.owner()), "" + access.type());
+            case InvokeInstruction call -> Stream.of(descriptor(call.owner()), "" + call.type());
+            case TypeCheckInstruction check -> Stream.of(descriptor(check.type()));
+            case ConstantInstruction constant -> typesIn(constant.constantValue());
+            case InvokeDynamicInstruction site -> site.bootstrapArgs().stream().flatMap(WholeCode::typesIn);
+            default -> Stream.empty();
+        };
+    }
+
+    private static Stream<String> typesIn(ConstantDesc constant) {
+        return switch (constant) {
+            case ClassDesc type -> Stream.of(type.descriptorString());
+            case DirectMethodHandleDesc handle -> Stream.of(handle.owner().descriptorString());
+            default -> Stream.empty();
+        };
+    }
+
+    private static String descriptor(ClassEntry type) {
+        return type.asSymbol().descriptorString();
+    }
+
+    /** Without their numbers, local classes of one name are told apart by the methods that declare them. */
+    private String homes(Stream<String> descriptors) {
+        return descriptors
+                .flatMap(descriptor -> LOCAL.matcher(descriptor).results())
+                .map(found -> home(found.group(1)))
+                .collect(Collectors.joining());
+    }
+
+    private String home(String type) {
+        return Stream.ofNullable(NUMBER.matcher(type).find() ? ClassFiles.maybeOf(type, loader) : null)
+                .flatMap(model -> model.findAttribute(Attributes.enclosingMethod()).stream())
+                .flatMap(enclosing -> enclosing.enclosingMethod().stream())
+                .map(method -> unnumbered(" in " + method.name() + method.type()))
+                .collect(Collectors.joining());
     }
 
     private String describe(DirectMethodHandleDesc handle) {

@@ -42,6 +42,9 @@ public abstract class TypeCodec {
     /** It is a set or a map that is copied as it lies, and so has the hashes and the order of the code that wrote it. */
     public static final int TABLE = 128;
 
+    /** It gives this process's own constant, whose parts do not have the identity hash codes that were written. */
+    public static final int CONSTANT = 256;
+
     private final TypeLayout layout;
     private final byte[] descriptor;
     private final boolean hasIdentity;

@@ -144,7 +144,7 @@ final class ImmutableConstants {
         private final Object constant;
 
         Reading(TypeLayout saved, Object constant) {
-            super(saved, IMMUTABLE);
+            super(saved, IMMUTABLE | CONSTANT);
             this.constant = constant;
         }
 

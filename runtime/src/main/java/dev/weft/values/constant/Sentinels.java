@@ -18,6 +18,7 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -154,6 +155,7 @@ final class Sentinels implements ConstantFinder {
             Object part = slot.get(value);
             if (part != null
                     && !(part instanceof String || part instanceof Pattern)
+                    && !(part.getClass().isArray() && Array.getLength(part) == 0)
                     && codecs.of(part.getClass()).hasIdentity()) {
                 return null;
             }

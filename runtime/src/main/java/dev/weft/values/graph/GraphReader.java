@@ -75,7 +75,7 @@ final class GraphReader implements Settling.Graph {
     private @Nullable Object tried;
     private boolean hasAddedFields;
 
-    /** Null while the graph has neither a table that other code may have written, nor a class that has changed. */
+    /** Null while the graph has neither a table nor anything that could break one. */
     private @Nullable StaleTables tables;
 
     private @Nullable Reuse reuse;
@@ -306,8 +306,10 @@ final class GraphReader implements Settling.Graph {
         node.setNeedsInitialisers(reading != Reading.BARE
                 && (live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED)))));
         hasAddedFields |= !codec.addedFields().isEmpty();
-        if (codec.is(TypeCodec.TABLE) || codec instanceof EvolvedCodec) {
-            noteChanges(codec, type, value);
+        if (codec.is(TypeCodec.TABLE)
+                || codec instanceof EvolvedCodec
+                || parent.codec().is(TypeCodec.CONSTANT)) {
+            noteChanges(parent, codec, type, value);
         }
         node.number = number;
         node.lowest = number;
@@ -325,22 +327,25 @@ final class GraphReader implements Settling.Graph {
     }
 
     /** A live body's state has been through this at its load, and was saved then if anything was mended. */
-    private void noteChanges(TypeCodec codec, TypeDescriptor type, Object value) {
-        int then = type.opaque().layout().code();
-        int now = codec.layout().code();
-        boolean isDoubtful = codec.is(TypeCodec.TABLE) && (then != now || now == 0);
-        if (live != null
-                || reading == Reading.TRIAL
-                || reading == Reading.BARE
-                || !(isDoubtful || codec instanceof EvolvedCodec)) {
+    private void noteChanges(WalkNode parent, TypeCodec codec, TypeDescriptor type, Object value) {
+        if (live != null || reading == Reading.TRIAL || reading == Reading.BARE) {
             return;
         }
-        tables = tables == null ? new StaleTables(objects, (from, to) -> numbered(changeable, from, to)) : tables;
-        if (isDoubtful) {
-            tables.add(objects.size(), then != 0 && now != 0);
+        tables = tables == null
+                ? new StaleTables(
+                        objects, (from, to) -> numbered(changeable, from, to), in.position() + in.remaining() - start)
+                : tables;
+        if (codec.is(TypeCodec.TABLE)) {
+            tables.add(
+                    objects.size(),
+                    type.opaque().layout().code(),
+                    codec.layout().code());
         }
         if (codec instanceof EvolvedCodec) {
             tables.addChanged(value.getClass());
+        }
+        if (parent.codec().is(TypeCodec.CONSTANT)) {
+            tables.doubtAll();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.values.object;
 
+import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.Step;
 import dev.weft.values.format.ValueException;
@@ -69,7 +70,7 @@ final class Initialiser implements Step {
 
     /**
      * In one process the expression met only the first values of the fields that it reads, so it is given those. If it throws
-     * on them too, the field stays null or zero.
+     * on them too, the field is left {@linkplain UnsetFields unset}.
      */
     @Override
     public boolean recover(GraphNode node, ValueException failure) {
@@ -85,6 +86,9 @@ final class Initialiser implements Step {
             run(node);
         } catch (ValueException _) {
             // The first failure is the one that is logged.
+            if (!slot.isReference() || !new ConstructorAnalysis(node.value().getClass()).isLazy(slot.field())) {
+                UnsetFields.add(node.value(), slot.field(), failure);
+            }
         } finally {
             for (int i = 0; i < first.size(); i++) {
                 first.get(i).slot.set(node.value(), saved.get(i));

@@ -2,6 +2,7 @@ package dev.weft.values.object;
 
 import dev.weft.values.codec.KeyFaults;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
 import java.lang.invoke.MethodHandle;
@@ -9,11 +10,14 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Vavr and Scala have none of the JDK's interfaces.
  */
 final class KeyTable {
+    /** How many tables, each inside the last, are asked for a key. */
+    private static final int WRAPPERS = 2;
+
     private static final ClassValue<Optional<KeyTable>> TABLES = new ClassValue<>() {
         @Override
         protected Optional<KeyTable> computeValue(Class<?> type) {
@@ -37,7 +44,13 @@ final class KeyTable {
     /** Null but for a map that can also be searched by its values. */
     private final @Nullable MethodHandle inverse;
 
+    private final List<FieldSlot> references;
+
     private KeyTable(Class<?> type, @Nullable MethodHandle keySet, MethodHandle contains) {
+        this.references = Fields.of(type).stream()
+                .map(FieldSlot::new)
+                .filter(FieldSlot::isReference)
+                .toList();
         this.keySet = keySet;
         this.contains = contains;
         this.comparator = maybeMethod(type, "comparator");
@@ -100,28 +113,48 @@ final class KeyTable {
                                 .allMatch(field -> Modifier.isTransient(field.getModifiers())));
     }
 
-    List<@Nullable Object> keys(Object table) {
+    /** Throws IllegalStateException if it has more than that many, as a range may. */
+    List<@Nullable Object> keys(Object table, int most) {
         Object set = keySet == null ? table : Objects.requireNonNull(call(keySet, table));
         List<@Nullable Object> keys = new ArrayList<>();
-        if (set instanceof Iterable<?> iterable) {
-            iterable.iterator().forEachRemaining(keys::add);
-            return keys;
+        boolean isTooLarge = set instanceof Collection<?> sized && sized.size() > most;
+        for (Iterator<?> cursor = iterator(set); !isTooLarge && cursor.hasNext(); isTooLarge = keys.size() > most) {
+            keys.add(cursor.next());
         }
-        Object cursor = Objects.requireNonNull(call(maybeMethod(set.getClass(), "iterator"), set));
-        MethodHandle hasNext = maybeMethod(cursor.getClass(), "hasNext");
-        MethodHandle next = maybeMethod(cursor.getClass(), "next");
-        while (call(hasNext, cursor) instanceof Boolean more && more) {
-            keys.add(call(next, cursor));
+        if (isTooLarge) {
+            throw new IllegalStateException("it works its keys out");
         }
         return keys;
     }
 
-    /** The keys that the table has, and does not find. None if it does not let itself be listed or searched. */
-    List<@Nullable Object> missed(Object table) {
+    private static Iterator<?> iterator(Object set) {
+        if (set instanceof Iterable<?> iterable) {
+            return iterable.iterator();
+        }
+        Object cursor = Objects.requireNonNull(call(maybeMethod(set.getClass(), "iterator"), set));
+        MethodHandle hasNext = maybeMethod(cursor.getClass(), "hasNext");
+        MethodHandle next = maybeMethod(cursor.getClass(), "next");
+        return new Iterator<@Nullable Object>() {
+            @Override
+            public boolean hasNext() {
+                return call(hasNext, cursor) instanceof Boolean more && more;
+            }
+
+            @Override
+            public @Nullable Object next() {
+                return call(next, cursor);
+            }
+        };
+    }
+
+    /**
+     * The keys that the table has, and does not find. None if it does not let itself be listed or searched, or has more keys than
+     * can be stored in it.
+     */
+    List<@Nullable Object> missed(Object table, int mostKeys) {
         try {
-            List<@Nullable Object> keys = keys(table);
-            keys.removeIf(key ->
-                    !(call(contains, table, key) instanceof Boolean found) || found || !tiesWithItself(table, key));
+            List<@Nullable Object> keys = keys(table, mostKeys);
+            keys.removeIf(key -> isFound(table, key, WRAPPERS) || !tiesWithItself(table, key));
             if (inverse != null && call(inverse, table) instanceof Map<?, ?> byValue) {
                 byValue.keySet().stream()
                         .filter(value -> !byValue.containsKey(value))
@@ -131,6 +164,31 @@ final class KeyTable {
         } catch (RuntimeException | StackOverflowError e) {
             KeyFaults.requireOwn(e);
             return List.of();
+        }
+    }
+
+    /** Also if a table inside it finds the key. The outer one then has a reason of its own to deny it, such as that it has expired. */
+    private static boolean isFound(@Nullable Object value, @Nullable Object key, int depth) {
+        if (value == null || ContentsCheck.isShared(value.getClass())) {
+            return false;
+        }
+        KeyTable kind = maybeOf(value.getClass());
+        if (kind == null) {
+            return value instanceof Map<?, ?> map
+                    ? map.containsKey(key)
+                    : value instanceof Set<?> set && set.contains(key);
+        }
+        return !(call(kind.contains, value, key) instanceof Boolean found)
+                || found
+                || (depth > 0
+                        && kind.references.stream().anyMatch(slot -> isFoundInside(slot.get(value), key, depth - 1)));
+    }
+
+    private static boolean isFoundInside(@Nullable Object part, @Nullable Object key, int depth) {
+        try {
+            return isFound(part, key, depth);
+        } catch (RuntimeException _) {
+            return false; // it is for keys of another type
         }
     }
 

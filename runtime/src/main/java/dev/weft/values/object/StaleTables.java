@@ -15,37 +15,51 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A library's own set or map is copied as it lies, with the hashes and the order of the code that wrote it. These are the ones in
- * a graph that other code may have written. One that misses a key is mended, or else refused. But a key that may have been lost
+ * a graph that other code may have written, or that may have a constant in a key. One that misses a key is mended, or else refused. But a key that may have been lost
  * under the same classes is no reason to refuse anything.
  */
 public final class StaleTables {
     private final List<Object> objects;
     private final BiFunction<Integer, Integer, List<Object>> changeable;
 
+    /** Each key that is stored takes a byte or more. */
+    private final int mostKeys;
+
     // By their numbers in the graph
-    private final BitSet tables = new BitSet();
-    private final BitSet notYetTried = new BitSet();
+    private final BitSet all = new BitSet();
+    private final BitSet doubtful = new BitSet();
+    private final BitSet tried = new BitSet();
     private final BitSet ofOtherCode = new BitSet();
 
     /** The classes whose fields are not as they were written. */
     private final Set<Class<?>> changed = new HashSet<>();
 
+    private boolean doubtsAll;
     private @Nullable ValueException refusal;
 
     /**
      * @param objects the graph's, by number
      * @param changeable gives those in a range of numbers that are tables or can change
      */
-    public StaleTables(List<Object> objects, BiFunction<Integer, Integer, List<Object>> changeable) {
+    public StaleTables(List<Object> objects, BiFunction<Integer, Integer, List<Object>> changeable, int graphBytes) {
+        this.mostKeys = graphBytes;
         this.objects = objects;
         this.changeable = changeable;
     }
 
-    /** {@code isOfOtherCode} is false if that is not known. */
-    public void add(int number, boolean isOfOtherCode) {
-        tables.set(number);
-        notYetTried.set(number);
-        ofOtherCode.set(number, isOfOtherCode);
+    /** Takes the hashes of the application that wrote the table and of today's, each zero if it is unknown. */
+    public void add(int number, int then, int now) {
+        all.set(number);
+        doubtful.set(number, doubtsAll || then != now || now == 0);
+        ofOtherCode.set(number, then != now && then != 0 && now != 0);
+    }
+
+    /** The graph has an object that hashes otherwise in each process. */
+    public void doubtAll() {
+        if (!doubtsAll) {
+            doubtful.or(all);
+        }
+        doubtsAll = true;
     }
 
     public void addChanged(Class<?> type) {
@@ -54,14 +68,14 @@ public final class StaleTables {
 
     /** For code that is about to use the objects in that range. Each table is tried once. Returns whether any has been changed. */
     public boolean mendEarly(int from, int to) {
-        List<Integer> due = among(notYetTried, from, to);
-        notYetTried.clear(from, to);
+        List<Integer> due = among(from, to, tried);
+        due.forEach(tried::set);
         return KeyUse.SEARCH.during(() -> mend(due, from, to));
     }
 
     /** For the finished graph. Returns whether any table has been changed. */
     public boolean mend() {
-        return KeyUse.SEARCH.during(() -> mend(among(tables, 0, objects.size()), 0, objects.size()));
+        return KeyUse.SEARCH.during(() -> mend(among(0, objects.size(), new BitSet()), 0, objects.size()));
     }
 
     /** Why the graph must be refused, as the last {@link #mend} found it. */
@@ -70,10 +84,10 @@ public final class StaleTables {
     }
 
     /** A table may have been resolved to an object that is none. */
-    private List<Integer> among(BitSet numbers, int from, int to) {
+    private List<Integer> among(int from, int to, BitSet except) {
         List<Integer> found = new ArrayList<>();
-        for (int at = numbers.nextSetBit(from); at >= 0 && at < to; at = numbers.nextSetBit(at + 1)) {
-            if (KeyTable.maybeOf(objects.get(at).getClass()) != null) {
+        for (int at = doubtful.nextSetBit(from); at >= 0 && at < to; at = doubtful.nextSetBit(at + 1)) {
+            if (!except.get(at) && KeyTable.maybeOf(objects.get(at).getClass()) != null) {
                 found.add(at);
             }
         }
@@ -90,19 +104,19 @@ public final class StaleTables {
         List<Object> stale = new ArrayList<>();
         for (int number : numbers) {
             Object table = objects.get(number);
-            if (TableRepair.isStale(table)) {
+            if (TableRepair.isStale(table, mostKeys)) {
                 stale.add(table);
                 refusal = refusal != null ? refusal : maybeBroken(table, ofOtherCode.get(number));
             }
         }
         before.restore((_, _) -> false);
-        return !stale.isEmpty() && new TableRepair(stale, before).run();
+        return !stale.isEmpty() && new TableRepair(stale, before, mostKeys).run();
     }
 
     /** Null unless an edit is to blame for a key that it misses. */
     private @Nullable ValueException maybeBroken(Object table, boolean isOfOtherCode) {
         KeyTable kind = KeyTable.of(table);
-        for (Object key : laysOutKeys(table) ? kind.missed(table) : List.of()) {
+        for (Object key : laysOutKeys(table) ? kind.missed(table, mostKeys) : List.of()) {
             boolean mayBeEdited =
                     kind.isSorted() || dependsOn(key, type -> !Classes.isJdk(type), StoredHashCheck.DEPTH);
             if (key != null

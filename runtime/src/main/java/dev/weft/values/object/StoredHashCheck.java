@@ -33,7 +33,11 @@ final class StoredHashCheck implements SpecialCase {
     private final Function<Object, Collection<?>> keys;
     private final boolean byIdentity;
 
-    private StoredHashCheck(Function<Object, Collection<?>> keys, boolean byIdentity) {
+    /** Whether a load can lay it out anew. */
+    private final boolean isMendable;
+
+    private StoredHashCheck(Function<Object, Collection<?>> keys, boolean byIdentity, boolean isMendable) {
+        this.isMendable = isMendable;
         this.keys = keys;
         this.byIdentity = byIdentity;
     }
@@ -48,11 +52,12 @@ final class StoredHashCheck implements SpecialCase {
         if ((hasTable && Classes.isAny(type, Map.class, Collection.class)) || hashesKeysItself(type)) {
             return new StoredHashCheck(
                     table -> table instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) table,
-                    use.keepsIdentityHashes());
+                    use.keepsIdentityHashes(),
+                    hasTable);
         }
         for (FieldSlot slot : Iterable.class.isAssignableFrom(type) ? references : new FieldSlot[0]) {
             if (slot.field().getName().matches("keys?")) {
-                return new StoredHashCheck(node -> elementsOf(slot, node), false);
+                return new StoredHashCheck(node -> elementsOf(slot, node), false, false);
             }
         }
         boolean storesOwnHash = !use.byIdentity()
@@ -63,6 +68,7 @@ final class StoredHashCheck implements SpecialCase {
                         value -> HashedFields.of(type).stream()
                                 .flatMap(slot -> elementsOf(slot, value).stream())
                                 .toList(),
+                        false,
                         false)
                 : null;
     }
@@ -96,7 +102,7 @@ final class StoredHashCheck implements SpecialCase {
             Object local =
                     byIdentity && key != null && !HashUse.of(key.getClass()).byIdentity() && !(key instanceof Enum)
                             ? key
-                            : maybeLocal(key, DEPTH);
+                            : maybeLocal(key, DEPTH, false);
             if (local != null) {
                 throw new ValueException(value.getClass().getName() + " keeps the identity hash code of a "
                         + local.getClass().getTypeName() + ", which may hash differently in another process. Use a"
@@ -106,7 +112,7 @@ final class StoredHashCheck implements SpecialCase {
     }
 
     /** What the value's hash may depend on, and would hash otherwise in a copy. */
-    private static @Nullable Object maybeLocal(@Nullable Object value, int depth) {
+    private @Nullable Object maybeLocal(@Nullable Object value, int depth, boolean inConstant) {
         if (value == null || depth == 0 || value instanceof String || value instanceof Number) {
             return null;
         }
@@ -119,8 +125,12 @@ final class StoredHashCheck implements SpecialCase {
                         && Constants.maybeOwner(value) == null)) {
             return value;
         }
+        if (inConstant && type.isHidden() && Constants.maybeOwner(value) == null) {
+            return value;
+        }
+        boolean isConstant = !isMendable && value instanceof Record && Constants.maybeOwner(value) != null;
         for (Object part : partsOf(value)) {
-            Object local = maybeLocal(part, depth - 1);
+            Object local = maybeLocal(part, depth - 1, inConstant || isConstant);
             if (local != null) {
                 return local;
             }

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * holders and views stay right. No key or value is lost: what would lose one is undone. Used once.
  */
 final class TableRepair {
+    /** The most that is listed in order to be added again. A multiset may count far more elements than it stores. */
+    private static final int MOST_ELEMENTS = 1 << 23;
+
     private final SavedData before;
+    private final int mostKeys;
 
     /** Maps come first, since one may keep its values in the order of a set inside it. */
     private final List<Object> stale;
@@ -29,17 +33,17 @@ final class TableRepair {
     private final IdentityHashMap<Object, Contents> contents = new IdentityHashMap<>();
 
     private record Contents(List<@Nullable Object> keys, List<Map.Entry<?, ?>> entries) {
-        static Contents of(Object table) {
+        static Contents of(Object table, int mostKeys) {
             List<Map.Entry<?, ?>> entries = new ArrayList<>();
             if (table instanceof Map<?, ?> map) {
                 map.forEach((key, value) -> entries.add(new AbstractMap.SimpleImmutableEntry<>(key, value)));
             }
-            return new Contents(KeyTable.of(table).keys(table), entries);
+            return new Contents(KeyTable.of(table).keys(table, mostKeys), entries);
         }
 
         /** A table of primitives gives a new box each time. */
         boolean areIn(Object table) {
-            Contents now = of(table);
+            Contents now = of(table, keys.size());
             IdentityHashMap<@Nullable Object, @Nullable Object> values = new IdentityHashMap<>();
             entries.forEach(entry -> values.put(entry.getKey(), entry.getValue()));
             return now.keys.size() == keys.size()
@@ -50,17 +54,19 @@ final class TableRepair {
     }
 
     /** {@code before} has the tables, with all that is inside them. */
-    TableRepair(List<Object> stale, SavedData before) {
+    TableRepair(List<Object> stale, SavedData before, int mostKeys) {
+        this.mostKeys = mostKeys;
         this.before = before;
         this.stale = new ArrayList<>(stale);
         this.stale.sort(Comparator.comparing(table -> KeyTable.of(table).isSet()));
     }
 
     /** Whether it misses a key. A set that finds all by luck may still have stored the sum of their old hashes. */
-    static boolean isStale(Object table) {
+    static boolean isStale(Object table, int mostKeys) {
         try {
-            return !KeyTable.of(table).missed(table).isEmpty()
+            return !KeyTable.of(table).missed(table, mostKeys).isEmpty()
                     || (table instanceof Set<?> set
+                            && set.size() <= mostKeys
                             && Fields.of(set.getClass()).stream()
                                     .anyMatch(field -> field.getName().equals("hashCode"))
                             && set.hashCode()
@@ -75,7 +81,7 @@ final class TableRepair {
     boolean run() {
         boolean changed = false;
         try {
-            stale.forEach(table -> contents.put(table, Contents.of(table)));
+            stale.forEach(table -> contents.put(table, Contents.of(table, mostKeys)));
             changed = mendEach() && stale.stream().allMatch(this::isWhole);
         } catch (RuntimeException | StackOverflowError e) {
             KeyFaults.requireOwn(e);
@@ -105,11 +111,11 @@ final class TableRepair {
             changed = false;
             spoilt = false;
             for (Object table : stale) {
-                changed |= isStale(table) && remake(table);
+                changed |= isStale(table, mostKeys) && remake(table);
             }
             for (int i = 0; !spoilt && i < innerFirst.size(); i++) {
                 Object table = innerFirst.get(i);
-                if (!hopeless.contains(table) && mayRefill(table.getClass()) && isStale(table)) {
+                if (!hopeless.contains(table) && mayRefill(table.getClass()) && isStale(table, mostKeys)) {
                     boolean filled = refill(table);
                     spoilt = !isWhole(table);
                     changed |= filled;
@@ -128,7 +134,7 @@ final class TableRepair {
         Object twin = SerialHooks.maybeRemade(table);
         if (twin == null
                 || twin.getClass() != table.getClass()
-                || isStale(twin)
+                || isStale(twin, mostKeys)
                 || !Objects.requireNonNull(contents.get(table)).areIn(twin)
                 || !isUnchangeable(twin)) {
             return false;
@@ -166,12 +172,12 @@ final class TableRepair {
                 List<Map.Entry<?, ?>> entries = Objects.requireNonNull(contents.get(table)).entries;
                 map.clear();
                 entries.forEach(entry -> ((Map<Object, Object>) map).put(entry.getKey(), entry.getValue()));
-            } else if (table instanceof Collection<?> collection) {
+            } else if (table instanceof Collection<?> collection && collection.size() <= MOST_ELEMENTS) {
                 List<Object> elements = new ArrayList<>(collection);
                 collection.clear();
                 elements.forEach(((Collection<Object>) collection)::add);
             }
-            return !isStale(table);
+            return !isStale(table, mostKeys);
         } catch (RuntimeException _) {
             return false;
         }

@@ -1,18 +1,23 @@
 package dev.weft.values.object;
 
+import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.bytecode.FieldReads;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.Step;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import java.lang.classfile.CodeElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +89,49 @@ final class TransientFields {
             }
         }
         if (hooks.reads()) {
-            steps.add(new Hook(node -> node.setValidations(hooks.read(node.self()).stream()
+            steps.add(new Hook(node -> readObject(node, constructors)));
+        }
+    }
+
+    private void readObject(GraphNode node, ConstructorAnalysis constructors) {
+        Object value = node.self();
+        List<@Nullable Object> before =
+                slots.stream().<@Nullable Object>map(slot -> slot.get(value)).toList();
+        try {
+            node.setValidations(hooks.read(value).stream()
                     .<Step>map(validation -> new Hook(_ -> validation.run()))
-                    .toList())));
+                    .toList());
+        } catch (ValueException e) {
+            if (value == node.value()) {
+                markUnfinished(value, before, constructors, e);
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * A field that {@code readObject} uses is finished only if it has been given a value, and is never read there, as a sum or an
+     * index that is being filled would be. One that is null, and is set when it is found so, needs no value.
+     */
+    private void markUnfinished(
+            Object value, List<@Nullable Object> before, ConstructorAnalysis constructors, ValueException failure) {
+        ClassLoader loader = value.getClass().getClassLoader();
+        List<CodeElement> code = ClassFiles.chain(value.getClass()).stream()
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> method.methodName().equalsString("readObject"))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList();
+        Set<String> read = FieldReads.of(code, loader);
+        Set<String> assigned = FieldReads.assignedBy(code, loader);
+        for (int i = 0; i < slots.size(); i++) {
+            FieldSlot slot = slots.get(i);
+            Object now = slot.get(value);
+            boolean isAsBefore = slot.isReference() ? now == before.get(i) : Objects.equals(now, before.get(i));
+            String name = slot.field().getName();
+            if ((read.contains(name) || (isAsBefore && assigned.contains(name)))
+                    && !(now == null && constructors.isLazy(slot.field()))) {
+                UnsetFields.add(value, slot.field(), failure);
+            }
         }
     }
 

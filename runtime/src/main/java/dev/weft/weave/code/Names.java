@@ -5,6 +5,7 @@ import dev.weft.objects.hooks.Hooks;
 import dev.weft.objects.hooks.LeaseHooks;
 import dev.weft.objects.hooks.LoaderHooks;
 import dev.weft.objects.hooks.TaskHooks;
+import dev.weft.objects.hooks.TransientHooks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
 import java.lang.classfile.CodeBuilder;
@@ -41,8 +42,13 @@ public final class Names {
     private record Hook(ClassDesc owner, MethodTypeDesc type) {}
 
     static {
-        for (Class<?> owner :
-                List.of(Hooks.class, BarrierHooks.class, LeaseHooks.class, TaskHooks.class, LoaderHooks.class)) {
+        for (Class<?> owner : List.of(
+                Hooks.class,
+                BarrierHooks.class,
+                LeaseHooks.class,
+                TaskHooks.class,
+                LoaderHooks.class,
+                TransientHooks.class)) {
             for (Method hook : owner.getDeclaredMethods()) {
                 if (Modifier.isPublic(hook.getModifiers())
                         && HOOKS.put(hook.getName(), new Hook(desc(owner), type(hook))) != null) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param woven false for the classes of the JDK and the runtime
  * @param annotated whether it carries {@code @Shared} itself
+ * @param writesItself whether it declares a hook that writes it for Java's serialisation
  * @param abstractMethods the names of those that it declares
  * @param finalGetters the names and descriptors of those that only return a field, and cannot be overridden
  * @param unwovenMethods the names of its native methods, or of all if the class is not woven
@@ -38,10 +39,13 @@ public record ClassInfo(
         Set<String> abstractMethods,
         Set<String> finalGetters,
         boolean woven,
-        boolean annotated) {
+        boolean annotated,
+        boolean writesItself) {
 
     /** A load of this, a read of its field and a return. */
     private static final int GETTER_BYTES = 5;
+
+    private static final Set<String> WRITE_HOOKS = Names.words("writeObject writeReplace writeExternal");
 
     public record FieldInfo(String owner, String name, ClassDesc type, int flags) {
         public boolean is(int flag) {
@@ -87,7 +91,10 @@ public record ClassInfo(
                 Set.copyOf(abstractMethods),
                 woven ? finalGetters(model) : Set.of(),
                 woven,
-                hasAnnotation(model, Shared.class));
+                hasAnnotation(model, Shared.class),
+                model.methods().stream()
+                        .anyMatch(method ->
+                                WRITE_HOOKS.contains(method.methodName().stringValue())));
     }
 
     private static Set<String> finalGetters(ClassModel model) {
@@ -109,7 +116,8 @@ public record ClassInfo(
 
     /** Stands in for a class that is not there, such as a library's optional dependency. */
     static ClassInfo missing(String name) {
-        return new ClassInfo(name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), Set.of(), false, false);
+        return new ClassInfo(
+                name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), Set.of(), false, false, false);
     }
 
     public static boolean hasAnnotation(AttributedElement element, Class<?> annotation) {

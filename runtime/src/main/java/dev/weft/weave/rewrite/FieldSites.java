@@ -6,6 +6,7 @@ import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.code.Operands;
+import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
@@ -37,6 +38,9 @@ final class FieldSites {
 
     static void weave(WovenMethod site, int index, FieldInstruction access) {
         long searched = isPut(access) || !site.readsNoted ? note(site, index, access, true) : 0;
+        if (mayBeUnset(site, index, access)) {
+            guardTransient(site, access);
+        }
         if (setsConstant(site, access)) {
             site.code
                     .dup()
@@ -70,6 +74,34 @@ final class FieldSites {
                     field,
                     mask(site.owner.hierarchy, field),
                     new Uses(site.listing, site.operands).of(index));
+        }
+    }
+
+    /** Whether it is a transient field that a load has to rebuild. A class that writes itself has those saved. */
+    private static boolean mayBeUnset(WovenMethod site, int index, FieldInstruction access) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        String owner = access.owner().asInternalName();
+        if (isStatic(access)
+                || !hierarchy.isWoven(owner)
+                || (site.isNamed(Names.CONSTRUCTOR) && site.operands.input(index, 0).isThis)) {
+            return false;
+        }
+        FieldInfo field = hierarchy.field(owner, access.name().stringValue());
+        return field != null
+                && field.is(ClassFile.ACC_TRANSIENT)
+                && hierarchy.wovenChain(owner).stream().noneMatch(ClassInfo::writesItself);
+    }
+
+    private static void guardTransient(WovenMethod site, FieldInstruction access) {
+        TypeKind kind = TypeKind.from(access.typeSymbol());
+        if (isPut(access)) {
+            int value = site.newLocal(kind);
+            site.code.storeLocal(kind, value).dup().loadConstant(access.name().stringValue());
+            site.hook("assigningTransient");
+            site.code.loadLocal(kind, value);
+        } else {
+            site.code.dup().loadConstant(access.name().stringValue());
+            site.hook("readingTransient");
         }
     }
 

@@ -47,6 +47,20 @@ class OperationNamesTest {
                 .isNull();
     }
 
+    /** Shows recheck4/01. */
+    @Test
+    void bodiesThatDifferOnlyInALocalClassStayApart() throws Exception {
+        String block = "{ record Entry(long n) {} Supplier<Object> s = () -> new Entry(paid); }";
+        SharedType twice = version("", "void pay() { " + block + block + " }");
+        for (String body : List.of("Gold.lambda$pay$0", "Gold.lambda$pay$1")) {
+            assertThat(reached(twice, body + "()Ljava/lang/Object;", twice)).isEqualTo(body);
+        }
+        SharedType old = version("", "void pay() " + block + " void fine() " + block);
+        SharedType swapped = version("", "void fine() " + block + " void charge() " + block + " void pay() " + block);
+        assertThat(reached(old, "Gold.lambda$pay$0()Ljava/lang/Object;", swapped))
+                .isEqualTo("Gold.lambda$pay$0");
+    }
+
     /** Shows connect3/08. */
     @Test
     void aMemberThatOnlyHidesAnotherDoesNotTakeItsRequests() throws Exception {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import lombok.Builder;
 import lombok.EqualsAndHashCode;
@@ -99,6 +100,32 @@ public final class Libraries {
         return List.of(
                 tariff.add(new Table<>(keys, make.apply(keys), finds)),
                 tariff.first().found());
+    }
+
+    record Rule(String name, IntPredicate applies) {
+        static final Rule HEAVY = new Rule("heavy", kilos -> kilos > 500);
+        static final Rule LIGHT = new Rule("light", kilos -> kilos < 5);
+        static final Rule ODD = new Rule("odd", kilos -> kilos % 2 == 1);
+        static final Rule ANY = new Rule("any", _ -> true);
+
+        static List<Object> all() {
+            return List.of(HEAVY, LIGHT, ODD, ANY);
+        }
+    }
+
+    /** tools3/05 */
+    public static Object aTableFindsConstantsThatHoldALambda(Run run) {
+        Tariff tariff = run.get(Tariff.class);
+        return List.of(
+                tariff.add(new Table<>(Rule.all(), ImmutableMap.copyOf(numbered(Rule.all())), Map::containsKey)),
+                tariff.first().found());
+    }
+
+    @Differs("keeps the identity hash code")
+    public static Object oneThatCannotBeMendedIsRefused(Run run) {
+        return run.get(Tariff.class)
+                .add(new Table<>(
+                        Rule.all(), io.vavr.collection.HashSet.ofAll(Rule.all()), (set, key) -> set.contains(key)));
     }
 
     public static Object guavasTablesFindTheirKeys(Run run) {

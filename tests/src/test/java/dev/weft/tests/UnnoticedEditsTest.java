@@ -1,0 +1,121 @@
+package dev.weft.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.RefusedError;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.NoSharedObjects;
+import dev.weft.tests.harness.Programs;
+import dev.weft.values.constant.NamedConstants;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.graph.GraphCodec;
+import dev.weft.values.naming.AppClasses;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A value is written by one version of a class {@code Value}, and read by another. It must be right, or refused. */
+class UnnoticedEditsTest {
+    private static final String REFUSED = "refused";
+
+    @TempDir
+    Path folder;
+
+    private Class<?> version(String members) throws Exception {
+        Path classes = Programs.compile(
+                Files.createTempDirectory(folder, "v"),
+                "Value",
+                "import java.util.*; import java.util.function.*; public class Value { " + members + " }");
+        return new URLClassLoader(
+                        new URL[] {classes.toUri().toURL()}, getClass().getClassLoader())
+                .loadClass("Value");
+    }
+
+    private static GraphCodec codec(Class<?> version) {
+        AppClasses classes = new AppClasses(version.getClassLoader());
+        CodecRegistry registry = new CodecRegistry(classes, NoSharedObjects.REFERENCES);
+        return new GraphCodec(registry, new NamedConstants(classes, registry));
+    }
+
+    private String read(String before, String after, String shown, UnaryOperator<TypeLayout> layouts) throws Exception {
+        Class<?> old = version(before);
+        byte[] bytes = codec(old)
+                .encodeForStoredHash(old.getConstructor().newInstance(), layouts)
+                .bytes();
+        Class<?> next = version(after + " public String toString() { return \"\" + " + shown + "; }");
+        try {
+            return String.valueOf(codec(next).readValues(new In(Objects.requireNonNull(bytes)))[0]);
+        } catch (RefusedError _) {
+            return REFUSED;
+        }
+    }
+
+    @Test
+    @KnownBug("older-layouts")
+    void aTypeArgumentOfASuperclassInWhatTheSecondReleaseWrote() throws Exception {
+        String table =
+                "static class Table extends HashMap<ID, String> {} Table all = new Table(); { all.put(KEY, \"x\"); }";
+        assertThat(read(
+                        table.replace("ID", "Integer").replace("KEY", "7"),
+                        table.replace("ID", "Long").replace("KEY", "7L"),
+                        "all.get(7L)",
+                        TypeLayout::asFirstWritten))
+                .isIn("x", REFUSED);
+    }
+
+    @Test
+    @KnownBug("older-layouts")
+    void theKeysOfALambdasSwitchInWhatTheSecondReleaseWrote() throws Exception {
+        String before = "interface Op extends IntPredicate, java.io.Serializable {}"
+                + " Op saved = List.<Op>of(x -> switch (x) { case 1 -> true; default -> false; }).getLast();";
+        String after = before.replace("of(", "of(x -> switch (x) { case 2 -> true; default -> false; }, ");
+        assertThat(read(before, after, "saved.test(1)", TypeLayout::asFirstWritten))
+                .isIn("true", REFUSED);
+    }
+
+    private String withoutItsInterface(String field, String shown) throws Exception {
+        String step = "interface Step {} static class Load implements Step {} ";
+        return read(
+                step + field.replace("LOAD", "new Load()"),
+                step.replace("implements Step", "") + field.replace("LOAD", "null"),
+                shown,
+                UnaryOperator.identity());
+    }
+
+    @Test
+    void anInterfaceThatAFieldOrAnArrayNeeds() throws Exception {
+        assertThat(withoutItsInterface("Step step = LOAD;", "step")).isEqualTo(REFUSED);
+        assertThat(withoutItsInterface("Step[] steps = {LOAD};", "steps")).isEqualTo(REFUSED);
+    }
+
+    @Test
+    @KnownBug("dropped-interface")
+    void anInterfaceThatACollectionNeeds() throws Exception {
+        assertThat(withoutItsInterface("List<Step> steps = Collections.singletonList(LOAD);", "steps"))
+                .isEqualTo(REFUSED);
+    }
+
+    private String constant(String array) throws Exception {
+        String members = "static final class Name { static final Name ROOT = new Name(); final byte[] text = " + array
+                + "; } Name name = Name.ROOT;";
+        return read(members, members, "(name == Name.ROOT)", UnaryOperator.identity());
+    }
+
+    @Test
+    void aLibrarysConstantWithAnEmptyArrayStaysItself() throws Exception {
+        assertThat(constant("{}")).isEqualTo("true");
+    }
+
+    @Test
+    @KnownBug("constant-with-an-array")
+    void soDoesOneWithAnyArray() throws Exception {
+        assertThat(constant("{47}")).isIn("true", REFUSED);
+    }
+}

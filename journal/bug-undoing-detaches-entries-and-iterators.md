@@ -9,10 +9,12 @@ and one over a `ConcurrentSkipListSet` saw `abc`. None got an error. A loop that
 **Cause.** `FieldRestorer` refills the collection in place, which gives it new nodes. Its elements were all paired or atoms, so nothing counted as replaced.
 
 **Fix.** A refilled collection is reported, and each frame that may have a place in it fails. A frame has *walked* every field that it reaches, unless the
-weaver sees the value go straight to `add`, `put`, `poll` or the like. So a use that nobody thought of fails the thread. The names count only for a field that holds one
+weaver sees the value go only to `add`, `put`, `poll` or the like. So a use that nobody thought of fails the thread. The names count only for a field that holds one
 of the JDK's collections itself. The thread whose release was refused goes on, so the collections that it has walked are replaced instead.
 
 Counting a refilled collection as replaced would have been one line. It would fail every waiter that has put its own job in a queue whenever one producer died.
+
+**Wrong guess.** At first a local variable counted as a walk. `Rollbacks.aWaiterGoesOnWithTheRestoredState` keeps its list in one, and caught that.
 
 **Not covered.** Code that is in no frame of the object, and loops over a part that it got through a static, is not told.
 

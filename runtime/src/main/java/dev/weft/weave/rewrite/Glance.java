@@ -54,15 +54,28 @@ final class Glance {
 
     /** Whether the field's value is only the receiver of calls that leave the caller with no place in a collection. */
     static boolean usesOnlyElements(WovenMethod site, int read) {
-        Operands.Value value = site.operands.output(read);
+        return new Glance(site).usesOnlyElements(read);
+    }
+
+    private boolean usesOnlyElements(int producer) {
+        Operands.Value value = site.operands.output(producer);
         return value != null
-                && !value.isLost()
-                && value.consumers.stream()
-                        .allMatch(consumer -> site.listing.at(consumer) instanceof InvokeInstruction call
-                                && call.opcode() != Opcode.INVOKESTATIC
-                                && site.operands.inputs(consumer).lastIndexOf(value) == 0
-                                && (LOOKUPS.contains(call.name().stringValue())
-                                        || UPDATES.contains(call.name().stringValue())));
+                && (!followed.add(List.of(producer))
+                        || (!value.isLost()
+                                && value.consumers.stream().allMatch(consumer -> usesOnlyElements(consumer, value))));
+    }
+
+    private boolean usesOnlyElements(int consumer, Operands.Value value) {
+        return switch (site.listing.at(consumer)) {
+            case StoreInstruction store ->
+                site.listing.loadsAfter(consumer, store.slot()).stream().allMatch(this::usesOnlyElements);
+            case InvokeInstruction call ->
+                call.opcode() != Opcode.INVOKESTATIC
+                        && site.operands.inputs(consumer).lastIndexOf(value) == 0
+                        && (LOOKUPS.contains(call.name().stringValue())
+                                || UPDATES.contains(call.name().stringValue()));
+            case null, default -> false;
+        };
     }
 
     /** {@code whole} says that the instruction gives the field's own value, the only one whose class is checked. */

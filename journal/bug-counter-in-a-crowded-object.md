@@ -11,4 +11,4 @@ it waits for its turn skips its own save. The limit is there because a frame tha
 
 **Test.** `CrowdedObjectTest.aCrowdThatHasChangedSomethingIsNotLookedAtOnceThatIsSaved`.
 
-**Cost.** In such a crowd, a reader that has slept may save a holder's work.
+**Cost.** In such a crowd, a reader that has slept could save a holder's work, until [that was fixed](bug-readers-in-a-crowd-save-the-hold.md).

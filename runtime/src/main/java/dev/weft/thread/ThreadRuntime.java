@@ -381,6 +381,10 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void poll() {
         segments.poll();
+        Frame frame = frame();
+        if (frame != null) {
+            frame.takeBaselineIfDue();
+        }
     }
 
     @Override

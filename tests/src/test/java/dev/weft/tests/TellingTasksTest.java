@@ -13,12 +13,12 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Unwoven;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -237,7 +237,7 @@ class TellingTasksTest {
     private static Runnable blocker(Future<?> never) {
         try {
             var get = MethodHandles.lookup().unreflect(Future.class.getMethod("get"));
-            return MethodHandleProxies.asInterfaceInstance(Runnable.class, get.bindTo(never));
+            return Unwoven.proxy(Runnable.class, get.bindTo(never));
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
@@ -456,7 +456,7 @@ class TellingTasksTest {
         assertThatThrownBy(yard::firstToSubmit).hasMessageContaining("Yard.spoiler");
         beside.call(() -> {
             // The JDK hands this job over, as its HTTP server does.
-            Runnable job = MethodHandleProxies.asInterfaceInstance(
+            Runnable job = Unwoven.proxy(
                     Runnable.class,
                     MethodHandles.lookup()
                             .unreflect(Yard.class.getDeclaredMethod("book"))

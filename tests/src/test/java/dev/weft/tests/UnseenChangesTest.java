@@ -17,6 +17,7 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Unwoven;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.io.StringWriter;
@@ -27,6 +28,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +58,9 @@ import org.junit.jupiter.api.Test;
 @OnCluster(libraries = Struct.class)
 class UnseenChangesTest {
     private static final Map<String, Object> LENT = new ConcurrentHashMap<>();
+
+    /** More calls than an object looks at in each save. */
+    private static final int CROWD = 300;
 
     interface Counter {
         int incrementAndGet();
@@ -109,6 +114,11 @@ class UnseenChangesTest {
         SEMAPHORE,
         /** leads/09 */
         BOUND_HANDLE,
+        /** unseen-change-from-outside */
+        PROXIED_CALL,
+        PROXIED_FIELD,
+        PROXIED_ARRAY,
+        REFLECTIVE_UTILITY,
         BLIND_CALL,
         BLIND_FIELD,
         BLIND_ARRAY;
@@ -121,13 +131,14 @@ class UnseenChangesTest {
                     properties.setProperty("a", "b");
                     yield properties;
                 }
-                case COLLECTOR, BOUND_HANDLE, BLIND_CALL -> new ArrayList<>(List.of(1));
+                case COLLECTOR, BOUND_HANDLE, PROXIED_CALL, REFLECTIVE_UTILITY, BLIND_CALL ->
+                    new ArrayList<>(List.of(1));
                 case OWN_INTERFACE -> new Tally();
                 case POP -> new Pile();
                 case LATCH -> new CountDownLatch(2);
                 case SEMAPHORE -> new Semaphore(0);
-                case BLIND_FIELD -> new Cell();
-                case BLIND_ARRAY -> new int[1];
+                case PROXIED_FIELD, BLIND_FIELD -> new Cell();
+                case PROXIED_ARRAY, BLIND_ARRAY -> new int[1];
             };
         }
 
@@ -150,6 +161,13 @@ class UnseenChangesTest {
                     case LATCH -> ((CountDownLatch) part).countDown();
                     case SEMAPHORE -> ((Semaphore) part).release();
                     case BOUND_HANDLE -> clear.bindTo(part).invoke();
+                    case PROXIED_CALL -> byProxy(clear, part);
+                    case PROXIED_FIELD -> byProxy(lookup.findSetter(Cell.class, "value", int.class), part, 7);
+                    case PROXIED_ARRAY -> byProxy(MethodHandles.arrayElementSetter(int[].class), part, 0, 7);
+                    case REFLECTIVE_UTILITY ->
+                        Collections.class
+                                .getMethod("fill", List.class, Object.class)
+                                .invoke(null, part, 7);
                     case BLIND_CALL -> blindly(clear, part);
                     case BLIND_FIELD -> blindly(lookup.findSetter(Cell.class, "value", int.class), part, 7);
                     case BLIND_ARRAY -> blindly(MethodHandles.arrayElementSetter(int[].class), part, 0, 7);
@@ -161,10 +179,18 @@ class UnseenChangesTest {
             }
         }
 
+        @SuppressWarnings("unchecked")
+        private static void byProxy(MethodHandle change, Object part, Object... arguments) {
+            MethodHandle target = MethodHandles.insertArguments(change, 1, arguments);
+            Consumer<Object> proxy = MethodHandleProxies.asInterfaceInstance(Consumer.class, target);
+            assertThat(MethodHandleProxies.wrapperInstanceTarget(proxy)).isSameAs(target);
+            proxy.accept(part);
+        }
+
         /** The JDK makes the whole call, so no woven code is near it. */
         @SuppressWarnings("unchecked")
         private static void blindly(MethodHandle change, Object part, Object... arguments) {
-            MethodHandleProxies.asInterfaceInstance(Consumer.class, MethodHandles.insertArguments(change, 1, arguments))
+            Unwoven.proxy(Consumer.class, MethodHandles.insertArguments(change, 1, arguments))
                     .accept(part);
         }
 
@@ -366,15 +392,15 @@ class UnseenChangesTest {
         }
     }
 
-    /** An object with only final fields has no claim. */
+    /** unseen-change-from-outside. An object with only final fields had no claim. */
     @Test
-    @KnownBug("unseen-change-from-outside")
     void aStrangerMayNotSetAFinalFieldByReflection() {
         String key = tag;
         Weft.get(Lender.class, key).lend();
         assertThatThrownBy(() -> Weft.get(Box.class, key).call(() -> {
                     Field pallets = Limits.class.getDeclaredField("pallets");
                     pallets.setAccessible(true);
+                    pallets.setInt(new Limits(8), 11);
                     pallets.setInt(LENT.get(key), 11);
                     return null;
                 }))
@@ -537,6 +563,79 @@ class UnseenChangesTest {
             }
         }
         assertThat(saved).isEmpty();
+    }
+
+    @Shared
+    static class Route {
+        private final List<String> stops = new ArrayList<>(List.of("saved"));
+
+        @SuppressWarnings("UnusedVariable")
+        private int ticks;
+
+        /** It waits inside the JDK, where the runtime does not know that it has paused. */
+        void look(boolean addsOne) throws InterruptedException {
+            List<String> all = stops;
+            all.forEach(_ -> {});
+            latch("arrived").countDown();
+            latch("go").await();
+            if (addsOne) {
+                all.add("late");
+            }
+        }
+
+        private CountDownLatch latch(String name) {
+            return (CountDownLatch) LENT.computeIfAbsent(
+                    Weft.keyOf(this) + name, _ -> new CountDownLatch(name.equals("go") ? 1 : CROWD));
+        }
+
+        void awaitCrowd() throws InterruptedException {
+            latch("arrived").await();
+        }
+
+        void go() {
+            latch("go").countDown();
+        }
+
+        synchronized void tick() {
+            ticks++;
+        }
+
+        synchronized Object replan(Box pause) throws InterruptedException {
+            stops.add("half");
+            pause.awaitCount(pause.add(1) + 1);
+            return new ThreadLocal<>();
+        }
+
+        synchronized String stops() {
+            return stops.toString();
+        }
+    }
+
+    /** core3/10 */
+    @Test
+    void readersInACrowdSaveNothingAndAWriterAmongThemLosesNothing() throws Exception {
+        for (boolean hasWriter : new boolean[] {false, true}) {
+            Route route = Weft.get(Route.class, tag + hasWriter);
+            List<LogicalThread<?>> crowd = new ArrayList<>();
+            for (int i = 0; i < CROWD; i++) {
+                boolean writes = hasWriter && i == 0;
+                crowd.add(Weft.start(() -> {
+                    route.look(writes);
+                    return null;
+                }));
+            }
+            route.awaitCrowd();
+            route.tick();
+            Box pause = Box.fresh();
+            LogicalThread<?> holder = untilItPauses(pause, () -> route.replan(pause));
+            route.go();
+            for (LogicalThread<?> reader : crowd) {
+                reader.join(EVENTUALLY);
+            }
+            pause.add(1);
+            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+            assertThat(route.stops()).matches(hasWriter ? ".*late]" : "\\[saved]");
+        }
     }
 
     @Shared

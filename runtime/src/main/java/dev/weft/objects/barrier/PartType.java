@@ -47,6 +47,12 @@ public final class PartType {
 
     private final boolean isView;
 
+    /** Whether reflection has set a final field of one, so that its objects need claims though they seem fixed. */
+    private volatile boolean forced;
+
+    /** Whether those that were in a state by then have got them. */
+    private volatile boolean forcedAll;
+
     /** Whether an object of it has ever been claimed. */
     private boolean claimed;
 
@@ -124,6 +130,22 @@ public final class PartType {
         return null;
     }
 
+    boolean needsClaims() {
+        return isChangeable || forced;
+    }
+
+    /** From now on the class counts as one that can be changed. The action gives its objects their claims. */
+    void force(Runnable claimAll) {
+        if (!forcedAll) {
+            forced = true;
+            claimed = true;
+            WriteBarrier.switchOn();
+            WriteBarrier.fenceAllThreads();
+            claimAll.run(); // threads that come together each do it
+            forcedAll = true;
+        }
+    }
+
     boolean mayBeClaimed() {
         return claimed;
     }
@@ -134,7 +156,9 @@ public final class PartType {
      */
     void claiming() {
         if (!announced) {
-            claimed = isChangeable;
+            if (isChangeable) {
+                claimed = true;
+            }
             WriteBarrier.switchOn();
             if (isChangeable) {
                 WriteBarrier.fenceAllThreads();

@@ -1,6 +1,7 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.RefusedError;
+import dev.weft.loop.SpinLock;
 import dev.weft.objects.barrier.Claims.Claim;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -64,6 +66,11 @@ public final class Parts {
     private static volatile Predicate<Identity> taskEntrance = _ -> false;
 
     private static final Claims CLAIMS = new Claims();
+
+    /** The owners of bodies, for as long as those live. */
+    private static final Set<Owner> OWNERS = Collections.newSetFromMap(new WeakHashMap<>());
+
+    private static final SpinLock OWNERS_LOCK = new SpinLock();
 
     private static final AtomicInteger LOADS = new AtomicInteger();
     private static final AtomicInteger EXPOSURES = new AtomicInteger();
@@ -113,6 +120,11 @@ public final class Parts {
         private Owner(Object name, @Nullable Identity identity) {
             this.name = name;
             this.identity = new WeakReference<>(identity);
+            if (identity != null) {
+                try (var _ = OWNERS_LOCK.lock()) {
+                    OWNERS.add(this);
+                }
+            }
         }
     }
 
@@ -259,6 +271,32 @@ public final class Parts {
         savedWhole(identity, Long.MAX_VALUE);
     }
 
+    /**
+     * Comes before reflection sets a field of an object that has only final ones. Such objects have no claims until that first
+     * happens to their class.
+     */
+    public static void forcing(Object target) {
+        PartType.of(target).force(() -> {
+            List<Owner> all;
+            try (var _ = OWNERS_LOCK.lock()) {
+                all = List.copyOf(OWNERS);
+            }
+            for (Owner owner : all) {
+                Identity identity = owner.identity.get();
+                Object body = identity == null || ownerOf(identity) != owner ? null : identity.body();
+                for (Root root : body == null ? List.<Root>of() : ROOTS.get(body.getClass())) {
+                    Walk walk = new Walk(owner, owner.walks.get());
+                    Reachable.walk(root.getter.apply(body), value -> {
+                        if (value.getClass() == target.getClass()) {
+                            walk.claim(value, root.mask);
+                        }
+                        return !Immutables.isAtom(value);
+                    });
+                }
+            }
+        });
+    }
+
     /** Nobody may change the value of this constant. */
     static void freeze(Field constant, @Nullable Object value) {
         new Walk(new Owner(constant, null), 0).claimFrom(value, 0);
@@ -387,7 +425,7 @@ public final class Parts {
                 if (Immutables.isAtom(value)) {
                     return false;
                 }
-                if (PartType.of(value).isChangeable) {
+                if (PartType.of(value).needsClaims()) {
                     claim(value, mask);
                 }
                 return true;

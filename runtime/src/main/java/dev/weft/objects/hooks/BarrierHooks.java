@@ -161,11 +161,14 @@ public final class BarrierHooks {
 
     /** As {@link #changingByCall}, for a store by reflection, which may be into a final field. */
     public static @Nullable Object changingByReflection(@Nullable Object target) {
-        Frame frame = target != null && PartType.isFixed(target) && Identity.of(target) == null
-                ? CurrentThreads.frame()
-                : null;
-        if (frame != null) {
-            frame.reach(Frame.ALL_FIELDS); // reading a field of an immutable type has left no mark
+        if (target != null && PartType.isFixed(target) && Identity.of(target) == null) {
+            Frame frame = CurrentThreads.frame();
+            if (frame != null) {
+                frame.reach(Frame.ALL_FIELDS); // reading a field of an immutable type has left no mark
+            }
+            if (!Classes.isJdk(target.getClass())) {
+                Parts.forcing(target);
+            }
         }
         return changingByCall(target);
     }

@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
@@ -11,6 +12,8 @@ import dev.weft.values.reflect.JdkAccess;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
@@ -29,6 +32,8 @@ final class IndirectCalls {
     private static final Pattern GETTER = Pattern.compile("(get|is)(?!And|Then)[A-Z].*");
     private static final WeakIdentityMap<Contents> CONTENTS = new WeakIdentityMap<>();
 
+    private static final MethodHandle INVOKE = findInvoke();
+
     /** A member that a handle uses on objects of that class. {@code accessor} is null for a method. */
     private record Member(Class<?> owner, @Nullable Object accessor, boolean writes) {}
 
@@ -40,6 +45,9 @@ final class IndirectCalls {
     /** Comes once for each argument, and once with place -1. Returns an object to look at again after the call. */
     static @Nullable Object before(Object invoked, @Nullable Object argument, int place) {
         if (invoked instanceof Method method) {
+            if (place == 1 && argument instanceof Object[] all && all.length > 0 && changesFirst(method)) {
+                return BarrierHooks.changingByCall(all[0]);
+            }
             return place == 0
                             && argument != null
                             && changesReceiver(method.getDeclaringClass(), argument, method.getName())
@@ -72,6 +80,43 @@ final class IndirectCalls {
                 && mayWrite(method);
     }
 
+    private static boolean changesFirst(Method method) {
+        return Use.changesFirstArgument(method.getDeclaringClass().getName(), method.getName());
+    }
+
+    /** Gives a handle that does the same, for a proxy whose calls the JDK makes with no woven code near. */
+    static MethodHandle reporting(MethodHandle handle) {
+        return INVOKE.bindTo(handle)
+                .asCollector(Object[].class, handle.type().parameterCount())
+                .asType(handle.type())
+                .withVarargs(handle.isVarargsCollector());
+    }
+
+    @SuppressWarnings("UnusedMethod") // INVOKE names it
+    private static @Nullable Object invoke(MethodHandle handle, @Nullable Object[] arguments) throws Throwable {
+        Parts.expose();
+        Hooks.publishing(null);
+        List<@Nullable Object> targets = new ArrayList<>();
+        for (int place = -1; place < arguments.length; place++) {
+            targets.add(before(handle, place < 0 ? null : arguments[place], place));
+        }
+        Object result = handle.asFixedArity().invokeWithArguments(arguments);
+        targets.forEach(BarrierHooks::changed);
+        return result;
+    }
+
+    private static MethodHandle findInvoke() {
+        try {
+            return MethodHandles.lookup()
+                    .findStatic(
+                            IndirectCalls.class,
+                            "invoke",
+                            MethodType.methodType(Object.class, MethodHandle.class, Object[].class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+
     private static boolean mayWrite(String method) {
         return !Use.onlyReads(method) && !GETTER.matcher(method).matches();
     }
@@ -88,6 +133,8 @@ final class IndirectCalls {
                 }
             } else if (member.writes && member.accessor != null) {
                 changed = BarrierHooks.changingByReflection(operand);
+            } else if (member.writes && operand.getClass().isArray() && member.owner.isArray()) {
+                changed = BarrierHooks.changingByCall(operand);
             } else if (member.writes && member.owner != Object.class) {
                 changed = BarrierHooks.changingIfInherited(operand);
             }
@@ -144,6 +191,9 @@ final class IndirectCalls {
                     owner, info.reflectAs(Field.class, JdkAccess.LOOKUP), kind == MethodHandleInfo.REF_putField));
         } else if (Classes.isJdk(owner) && !Modifier.isStatic(info.getModifiers())) {
             into.members.add(new Member(owner, null, mayWrite(info.getName())));
+        } else if (Use.changesFirstArgument(owner.getName(), info.getName())
+                || (Classes.isJdk(owner) && info.getName().startsWith("setElement"))) {
+            into.members.add(new Member(info.getMethodType().parameterType(0), null, true));
         }
     }
 }

@@ -1,11 +1,30 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.values.bytecode.Weaving;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.ref.WeakReference;
 
 /** As {@link Substitutes}, for the methods that define hidden classes, which no agent is shown. */
 public final class LookupSubstitutes {
+    /** The handle that each proxy was asked for. The proxy keeps that alive. */
+    private static final WeakIdentityMap<WeakReference<MethodHandle>> TARGETS = new WeakIdentityMap<>();
+
     private LookupSubstitutes() {}
+
+    public static <T> T asInterfaceInstance(Class<T> type, MethodHandle target) {
+        T proxy = MethodHandleProxies.asInterfaceInstance(type, IndirectCalls.reporting(target));
+        TARGETS.put(proxy, new WeakReference<>(target));
+        return proxy;
+    }
+
+    public static MethodHandle wrapperInstanceTarget(Object proxy) {
+        WeakReference<MethodHandle> asked = TARGETS.get(proxy);
+        MethodHandle target = asked == null ? null : asked.get();
+        return target != null ? target : MethodHandleProxies.wrapperInstanceTarget(proxy);
+    }
 
     public static Lookup defineHiddenClass(
             Lookup lookup, byte[] bytes, boolean initialise, Lookup.ClassOption... options)

@@ -23,6 +23,16 @@ public enum Use {
             subMap headSet tailSet subSet descendingMap descendingSet firstEntry lastEntry floorEntry ceilingEntry
             higherEntry lowerEntry""".split("\\s+"));
 
+    private static final Set<String> REORDERING = Set.of("""
+            sort parallelSort shuffle reverse swap fill copy rotate replaceAll addAll setAll parallelSetAll
+            parallelPrefix""".split("\\s+"));
+
+    /** Whether it is a method of {@code Arrays} or {@code Collections} that changes its first argument. */
+    public static boolean changesFirstArgument(String className, String method) {
+        return (className.equals("java.util.Arrays") || className.equals("java.util.Collections"))
+                && REORDERING.contains(method);
+    }
+
     /** Whether a JDK method of this name leaves its receiver as it is. */
     public static boolean onlyReads(String method) {
         return READERS.contains(method);

@@ -114,6 +114,9 @@ public final class Frame {
      */
     volatile @Nullable ChangeLog log;
 
+    /** Its watch has begun while its thread was off its carrier. */
+    private boolean lacksBaseline;
+
     /** Fields with unsaved changes that the frame answers for, whatever its log says. Written under the lock. */
     volatile long owed;
 
@@ -617,6 +620,22 @@ public final class Frame {
             resident.frames.watched++;
             resident.frames.list(this);
             WriteBarrier.arm(Objects.requireNonNull(segment.thread));
+        }
+    }
+
+    /** Under the lock: its thread was set aside with nothing unsaved, and is about to run. A holder may have begun meanwhile. */
+    void watchAgain() {
+        if (log == null && !paused && !unsaved && touched() != 0 && isBesideHolder() && !isInHold()) {
+            watch();
+            lacksBaseline = true;
+        }
+    }
+
+    /** For its own thread, as soon as that can wait: completes {@link #watchAgain}. */
+    public void takeBaselineIfDue() {
+        if (lacksBaseline) {
+            lacksBaseline = false;
+            watchParts(reachable());
         }
     }
 

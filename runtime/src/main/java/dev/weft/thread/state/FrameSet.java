@@ -4,6 +4,7 @@ import dev.weft.thread.change.ChangeLog;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +110,7 @@ public final class FrameSet {
     void resume(ThreadSegment segment) {
         deactivate(segment);
         activate(segment);
+        Objects.requireNonNull(segment.frame).watchAgain();
     }
 
     boolean hasActive() {
@@ -223,7 +225,7 @@ public final class FrameSet {
 
     /**
      * Follows {@link #cover} of a whole save, while the object is frozen. Later saves pass over each parked call until it runs
-     * again, or N calls would cost N squared. It is no longer watched, so beside a holder its marks count as changes.
+     * again, or N calls would cost N squared. Until then it is not watched.
      */
     public void setAside(List<Frame> covered) {
         for (Frame frame : covered) {

@@ -82,9 +82,6 @@ public final class JdkEffects {
     private static final Pattern KEEPING =
             Pattern.compile("java/awt/image/.*|java/awt/Graphics\\w*|javax/(imageio|swing|sound)/.*");
 
-    private static final Set<String> REORDERING = Names.words("""
-            sort parallelSort shuffle reverse swap fill copy rotate replaceAll addAll setAll parallelSetAll parallelPrefix""");
-
     private static final Pattern CONSUMED = Pattern.compile(
             "Ljava/(util/(Random|random/RandomGenerator)|lang/(StringBuilder|StringBuffer|Appendable));");
 
@@ -127,7 +124,7 @@ public final class JdkEffects {
             return false;
         }
         if (owner.equals("java/util/Arrays") || owner.equals("java/util/Collections")) {
-            return index == 0 ? REORDERING.contains(method) : method.equals("shuffle");
+            return index == 0 ? Use.changesFirstArgument(Names.dotted(owner), method) : method.equals("shuffle");
         }
         if (ACCESSOR.matcher(owner).matches()) {
             return method.equals("copyMemory")

@@ -82,6 +82,9 @@ public interface View {
         /** Among the monitors: they come from the thread's head, so it holds no others. No monitor has this hash. */
         public static final long COMPLETE = 2;
 
+        /** Among the monitors: the member that lists it runs none of its code before it is its turn. No monitor has this hash. */
+        public static final long YIELDS = 4;
+
         public boolean hasUnknownMonitors() {
             return monitors.contains(UNKNOWN);
         }

@@ -3,7 +3,6 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
-import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ final class CurrentIncarnation {
     private boolean closed;
 
     /** The last incarnation's, until the next has begun. */
-    private @Nullable Origin lastOrigin;
+    private @Nullable ThreadParts last;
 
     /** Dead threads that may still run, and that no present incarnation need list. */
     private final List<ThreadSegment> leftOver = new ArrayList<>();
@@ -40,9 +39,10 @@ final class CurrentIncarnation {
 
     void begin(Wiring joined) {
         wiring = joined;
-        if (lastOrigin != null) {
-            joined.threadParts().origin().succeed(lastOrigin);
-            lastOrigin = null;
+        if (last != null) {
+            joined.threadParts().origin().succeed(last.origin());
+            joined.threadParts().fencing().succeed(last.fencing());
+            last = null;
         }
         awaitingJoin.forEach(LockSupport::unpark);
     }
@@ -50,7 +50,7 @@ final class CurrentIncarnation {
     void end(String reason) {
         lastExpulsion = reason;
         ifPresent(ended -> {
-            lastOrigin = ended.threadParts().origin();
+            last = ended.threadParts();
             leftOver.addAll(ended.segments());
             ended.expel(reason);
         });

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
@@ -13,7 +14,13 @@ import dev.weft.thread.state.ThreadSegment;
  * records it has seen, since an interrupt passes those on.
  */
 record ThreadParts(
-        LocalMember local, Origin origin, Joins joins, Interrupts interrupts, Loans loans, SaveTracker saveTracker) {
+        LocalMember local,
+        Origin origin,
+        Joins joins,
+        Interrupts interrupts,
+        Fencing fencing,
+        Loans loans,
+        SaveTracker saveTracker) {
 
     /** Those of the segment's own incarnation, which may be over. */
     static ThreadParts of(ThreadSegment segment) {

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.concurrent.atomic.AtomicStampedReference;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -170,6 +171,26 @@ public final class Substitutes {
         } finally {
             lock.unlock();
             count(lock, -1);
+        }
+    }
+
+    /**
+     * A dead waiter must wake, since it keeps its object out of service. The runtime holds other interrupts back meanwhile.
+     * One from unwoven code ends the wait as a spurious wake-up, since a signal may have been missed by then.
+     */
+    public static void awaitUninterruptibly(Condition condition) {
+        Frame frame = CurrentThreads.frame();
+        if (frame == null || condition.getClass().getClassLoader() != null) {
+            condition.awaitUninterruptibly();
+            return;
+        }
+        frame.segment.beginLockWait();
+        try {
+            condition.await();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            frame.segment.endWait();
         }
     }
 

@@ -7,8 +7,10 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.fencing.DeadThread.State;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -39,6 +41,9 @@ final class BarrierReport {
 
     /** Threads whose heads died here, and whose monitors some member says it cannot name. */
     private final Set<DeadThread> wanted = new LinkedHashSet<>();
+
+    /** Threads of the process's earlier incarnations that still run. */
+    private final Map<DeadThread, View.Stuck> inherited = new LinkedHashMap<>();
 
     /** Shards that are locked for unknown monitors. It only grows until no such thread is left. */
     private final Set<Long> lostShards = new TreeSet<>();
@@ -84,6 +89,24 @@ final class BarrierReport {
         }
     }
 
+    /** Takes over the threads that the last incarnation has left running, and those that it had taken over itself. */
+    void succeed(BarrierReport last, Collection<DeadThread> leftOver) {
+        inherited.putAll(last.inherited);
+        last.inherited.clear();
+        for (DeadThread thread : leftOver) {
+            View.Stuck listing = thread.listingAfterExpulsion(local.monitorNames);
+            if (listing != null) {
+                inherited.put(thread, listing);
+            }
+        }
+    }
+
+    /** Returns whether any of them still runs. */
+    boolean reviewInherited() {
+        inherited.keySet().removeIf(thread -> !thread.runsHere());
+        return !inherited.isEmpty();
+    }
+
     Collection<DeadThread> stuck() {
         return stuck;
     }
@@ -101,7 +124,7 @@ final class BarrierReport {
         for (DeadThread thread : unwinding) {
             epoch = Math.min(epoch, thread.lastReportableEpoch);
         }
-        List<View.Stuck> listed = new ArrayList<>();
+        List<View.Stuck> listed = new ArrayList<>(inherited.values());
         Stream.concat(stuck.stream(), wanted.stream()).distinct().forEach(thread -> listed.add(thread.listing()));
         updateLostShards(stuck.stream().anyMatch(DeadThread::hasUnknownMonitors));
         Set<Long> closed = new TreeSet<>(unclaimedLoans.get());

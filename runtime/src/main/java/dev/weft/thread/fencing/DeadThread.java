@@ -1,8 +1,10 @@
 package dev.weft.thread.fencing;
 
 import dev.weft.membership.View;
+import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One member's record of a dead thread, from its {@link Death} until it is fenced. */
 final class DeadThread {
@@ -56,6 +59,12 @@ final class DeadThread {
 
     boolean awaitsMonitor;
 
+    /** One of those that it awaits is lost; see {@link Turns}. */
+    boolean awaitsTurn;
+
+    /** Some member has listed it as stuck. */
+    boolean isListed;
+
     /** The monitors and private locks that the thread held anywhere, as far as this member knows. It only grows. */
     private final Set<Long> monitors = new LinkedHashSet<>();
 
@@ -101,8 +110,10 @@ final class DeadThread {
 
     /** Takes over what another member lists for the thread, since that member may be lost or stop listing it. */
     void learn(View.Stuck listed) {
+        isListed = true;
         monitors.addAll(listed.monitors());
         monitors.remove(View.Stuck.UNKNOWN);
+        monitors.remove(View.Stuck.YIELDS);
     }
 
     View.Stuck listing() {
@@ -110,7 +121,26 @@ final class DeadThread {
         if (hasUnknownMonitors()) {
             listed.add(View.Stuck.UNKNOWN);
         }
+        if (awaitsTurn || !runsHere()) {
+            listed.add(View.Stuck.YIELDS);
+        }
         return new View.Stuck(segment.id, listed);
+    }
+
+    /**
+     * For the member's next incarnation, which has new copies of the objects that the thread is in. Null if the thread holds
+     * nothing, or will run none of the application's code.
+     */
+    View.@Nullable Stuck listingAfterExpulsion(MonitorNames names) {
+        if (!runsHere() || (segment.isBlocked() && !Death.livesOn(segment))) {
+            return null;
+        }
+        Set<Long> held = new LinkedHashSet<>(monitors);
+        held.remove(View.Stuck.COMPLETE);
+        for (Frame frame = segment.frame(); frame != null && segment.locks().held() > 0; frame = frame.outer) {
+            held.add(names.ofPrivateLocks(frame.resident.ref));
+        }
+        return held.isEmpty() ? null : new View.Stuck(segment.id, List.copyOf(held));
     }
 
     /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */

@@ -10,6 +10,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,6 +92,10 @@ final class DeadThreads {
     @Nullable
     DeadThread get(@Nullable ThreadSegment segment) {
         return unfenced.get(segment);
+    }
+
+    Collection<DeadThread> unfenced() {
+        return unfenced.values();
     }
 
     /** Makes a thread that has just died notice it. */
@@ -239,6 +244,8 @@ final class DeadThreads {
         }
         if (!runsHere && (local.expelled() != null || !thread.lostMonitors.awaitsAnswers())) {
             report.move(thread, State.STOPPED);
+        } else if (state == State.UNWINDING && (thread.awaitsTurn || (!runsHere && thread.isListed))) {
+            report.move(thread, State.STUCK); // turns begin after the barrier, so that must not wait for it
         } else if (state == State.UNWINDING
                 && local.loop.nanoTime() - thread.unwindingSinceNanos > stuckNanos(thread, runsHere)) {
             report.move(thread, State.STUCK);

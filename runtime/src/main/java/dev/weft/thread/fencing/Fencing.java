@@ -3,6 +3,7 @@ package dev.weft.thread.fencing;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.interrupt.Interrupts;
@@ -41,6 +42,7 @@ public final class Fencing implements TerminationEcho.Cluster {
     private final DeadThreads dead;
     private final EvictionScan evictionScan;
     private final Reclaims reclaims;
+    private final Turns turns = new Turns();
 
     /** An eviction can bring tens of thousands of notices at once. */
     private final SlicedScan<Runnable> notices;
@@ -63,7 +65,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         this.segments = segments;
         this.interrupts = interrupts;
         evictionScan = new EvictionScan(local, segments, this);
-        reclaims = new Reclaims(local, rollbacks.monitors);
+        reclaims = new Reclaims(local, rollbacks.monitors, turns);
         report = new BarrierReport(local, loans::unclaimed);
         dead = new DeadThreads(local, segments, rollbacks, origin, report, evictionScan::searchedEpoch);
         notices = new SlicedScan<>(local.loop, Runnable::run, () -> {});
@@ -223,6 +225,7 @@ public final class Fencing implements TerminationEcho.Cluster {
             return false;
         }
         stuck = view.stuck();
+        turns.listsChanged(stuck);
         stuckMonitors.clear();
         stuckThreads.clear();
         for (View.Stuck listed : stuck) {
@@ -308,6 +311,19 @@ public final class Fencing implements TerminationEcho.Cluster {
                 dead.reviewSoon(thread);
             }
         }
+    }
+
+    /** The process has joined again. Its threads that have not stopped keep their locks, as far as nobody has them by now. */
+    public void succeed(Fencing last) {
+        report.succeed(last.report, last.dead.unfenced());
+        followInherited();
+    }
+
+    private void followInherited() {
+        if (report.reviewInherited()) {
+            local.loop.schedule(Limits.TICK_NANOS, this::followInherited);
+        }
+        report();
     }
 
     /** Whether a dead thread is stuck on this member. */

@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * owner says that the thread has it, or first puts the thread in its queue. It is then kept until the fence.
  *
  * <p>A thread of the runtime's waits for that as long as the grace, and otherwise skips those handlers. One that lives on
- * must run them, so it queues as long as it takes. If the owner is lost, the barrier keeps living threads out.
+ * must run them, so it queues as long as it takes. If the owner is lost, the barrier keeps living threads out, and the
+ * dead ones take {@link Turns}.
  */
 final class Reclaims {
     /** What one member knows of one monitor in a dead thread's call chain. */
     static final class Claim {
-        private final long askedNanos;
+        /** When the answer became due: it was asked for, or the barrier that follows the owner's loss was last seen open. */
+        private long askedNanos;
+
         private boolean held;
         /** The thread is known to have let it go. */
         private boolean released;
@@ -33,8 +36,10 @@ final class Reclaims {
 
     private final LocalMember local;
     private final Monitors monitors;
+    private final Turns turns;
 
-    Reclaims(LocalMember local, Monitors monitors) {
+    Reclaims(LocalMember local, Monitors monitors, Turns turns) {
+        this.turns = turns;
         this.local = local;
         this.monitors = monitors;
     }
@@ -58,10 +63,24 @@ final class Reclaims {
         public boolean getAsBoolean() {
             CallChain chain = thread.segment.callChain();
             boolean waits = false;
+            boolean needsTurn = false;
             lacksOne = false;
+            boolean hasTurn = hasTurn(chain);
             for (int i = 0; i < chain.size() && local.expelled() == null; i++) {
-                if (chain.monitor(i) != 0) {
-                    waits |= waitsFor(chain.member(i), chain.monitor(i));
+                if (chain.monitor(i) == 0) {
+                    continue;
+                }
+                Claim claim = claim(thread, chain.member(i), chain.monitor(i));
+                boolean gone = local.isGone(chain.member(i));
+                if (gone) {
+                    // While it yielded, others may have gone into a monitor that it had.
+                    claim.held = hasTurn || (claim.held && !thread.awaitsTurn);
+                }
+                if (!claim.held) {
+                    lacksOne = true;
+                    boolean waitsForIt = gone ? waitsForTurn(claim, chain.member(i)) : waitsForOwner(claim);
+                    waits |= waitsForIt;
+                    needsTurn |= gone && waitsForIt;
                 }
             }
             if (waits) {
@@ -70,18 +89,44 @@ final class Reclaims {
                 thread.death.renewGrace(local.loop.nanoTime());
             }
             thread.awaitsMonitor = waits;
+            thread.awaitsTurn = needsTurn;
             return !waits;
         }
 
-        private boolean waitsFor(long owner, long monitor) {
-            Claim claim = claim(thread, owner, monitor);
-            boolean gone = local.isGone(owner);
-            lacksOne |= !claim.held && (claim.released || !gone);
-            if (claim.held || gone) {
+        /** In all its lost monitors at once. */
+        private boolean hasTurn(CallChain chain) {
+            for (int i = 0; i < chain.size(); i++) {
+                if (chain.monitor(i) != 0
+                        && local.isGone(chain.member(i))
+                        && !(local.view().isFenced(chain.member(i))
+                                && turns.isTurnOf(thread.segment.id, chain.monitor(i)))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private boolean waitsForTurn(Claim claim, long owner) {
+            if (Death.livesOn(thread.segment)) {
+                return true;
+            }
+            if (claim.released) {
                 return false;
             }
-            return (claim.released && Death.livesOn(thread.segment))
-                    || !thread.segment.wakeAt(claim.askedNanos + Limits.GRACE_NANOS);
+            if (!local.view().isFenced(owner)) {
+                claim.askedNanos = local.loop.nanoTime();
+                return true;
+            }
+            return isInGrace(claim);
+        }
+
+        /** Without a lease, no answer would say that the monitor is still the thread's. */
+        private boolean waitsForOwner(Claim claim) {
+            return (Death.livesOn(thread.segment) && (claim.released || !local.hasLeaseLapsed())) || isInGrace(claim);
+        }
+
+        private boolean isInGrace(Claim claim) {
+            return !thread.segment.wakeAt(claim.askedNanos + Limits.GRACE_NANOS);
         }
     }
 

@@ -2,7 +2,9 @@ package dev.weft.sim;
 
 import dev.weft.sim.check.CalmHarmsNobody;
 import dev.weft.sim.check.CaughtUpBeforeServing;
+import dev.weft.sim.check.FailedThreadsOverwriteNothing;
 import dev.weft.sim.check.FailuresAreReportedInTime;
+import dev.weft.sim.check.HandlersRunAlone;
 import dev.weft.sim.check.InterruptsArePrompt;
 import dev.weft.sim.check.InterruptsRaisedOnce;
 import dev.weft.sim.check.MutualExclusion;
@@ -58,6 +60,8 @@ final class Simulation {
         causality = new SurvivorsHaveTheirCauses(timeline);
         List.of(
                         new MutualExclusion(timeline),
+                        new HandlersRunAlone(timeline),
+                        new FailedThreadsOverwriteNothing(timeline),
                         new ReentryNeverBlocks(timeline, weather),
                         new InterruptsRaisedOnce(timeline),
                         new InterruptsArePrompt(timeline, weather),

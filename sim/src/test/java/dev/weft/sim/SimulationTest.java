@@ -54,6 +54,19 @@ class SimulationTest {
         assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_MIDDLE);
     }
 
+    /** history/01 */
+    @Test
+    void deadWaitersRunTheirHandlersAlone() throws InterruptedException {
+        assertPasses(30, Scenario.WAITERS_LOSE_THE_MONITOR);
+        assertPasses(30, Scenario.WAITERS_LOSE_A_MIDDLE);
+    }
+
+    /** history/05 */
+    @Test
+    void aHeadThatOutlivesItsErrorOverwritesNothing() throws InterruptedException {
+        assertPasses(20, Scenario.HEAD_OUTLIVES_ITS_ERROR);
+    }
+
     @Test
     void theErrorIsInTimeWhenLeasesLapseFirst() throws InterruptedException {
         assertPasses(50, Scenario.LAPSE_THEN_LOSS);

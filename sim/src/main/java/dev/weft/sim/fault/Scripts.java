@@ -16,6 +16,7 @@ import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Timeline;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -142,6 +143,64 @@ public final class Scripts {
                     20 * SECOND,
                     () -> expect(
                             rival.succeeded && stranger.succeeded, "Progress", "a caller was not served in the end"));
+        });
+    }
+
+    /** Threads with slow handlers wait on a monitor from several members, another holds it, and its node is lost. */
+    public void waitersLoseTheMonitor() {
+        waitersLoseANode(0);
+    }
+
+    /** The same, but the waiters lose a node that they have called through, and the holder lives. */
+    public void waitersLoseAMiddle() {
+        waitersLoseANode(1);
+    }
+
+    private void waitersLoseANode(int lost) {
+        List<Ref> objects = objectsApart(4);
+        Ref lock = objects.getFirst();
+        List<Ref> spared = objects.subList(2, 4);
+        workload.stop();
+        for (int i = 0; i < 5; i++) {
+            boolean waits = i < 4;
+            List<Ref> through = new ArrayList<>(spared.subList(0, timeline.random.nextInt(3)));
+            if (waits && lost != 0) {
+                through.add(objects.get(lost));
+            }
+            faults.after(
+                    (20 + i) * SECOND, () -> workload.stayInBlock(lock, through, waits, timeline.any(cluster.members)));
+        }
+        faults.after(26 * SECOND, () -> {
+            if (timeline.chance(0.5)) {
+                kill(owner(objects.get(lost)), 9 * SECOND);
+            } else {
+                pause(owner(objects.get(lost)), 9 * SECOND);
+            }
+        });
+    }
+
+    /**
+     * The time limit fails a call whose head is alive behind a cut link, since the controllers cannot evict. The caller then writes
+     * to an object, and so does the head.
+     */
+    public void headOutlivesItsError() {
+        List<Ref> objects = objectsApart(2);
+        MemberHost origin = cluster.clients.getFirst();
+        MemberHost head = owner(objects.getFirst());
+        workload.stop();
+        faults.after(
+                20 * SECOND, () -> workload.writeFromEndOf(objects.subList(0, 1), 7 * SECOND, objects.get(1), origin));
+        faults.after(timeline.between(21 * SECOND, 22 * SECOND), () -> {
+            for (ControllerHost controller : cluster.controllers) {
+                faults.strike(Fault.CONTROLLER_DISK, List.of(controller), 8 * SECOND, controller::stallDisk);
+            }
+            faults.strike(
+                    Fault.LINK,
+                    List.of(origin, head),
+                    8 * SECOND,
+                    () -> cluster.wires.cut(
+                            (from, to) -> (from == origin && to == head) || (from == head && to == origin)));
+            faults.after(4_800 * MILLI, () -> workload.writeFromEndOf(List.of(), 0, objects.get(1), origin));
         });
     }
 

@@ -59,6 +59,7 @@ final class Interpreter {
     private void run(Step step) {
         switch (step.kind) {
             case CALL, VISIT, BLOCK -> enter(step);
+            case TRY -> body(step);
             case COMPUTE -> {
                 park(step.nanos, false);
                 observer.running(step, place);
@@ -223,6 +224,7 @@ final class Interpreter {
             return;
         }
         threads.pollInHandler();
+        observer.handling(step, place);
         if (step.hold != null && step.hold.waiting) {
             step.hold.waiting = false;
             step.hold.regainedWhenDead = true;

@@ -28,6 +28,9 @@ public interface Observer {
     /** Application code runs inside this step. */
     default void running(Step step, Place place) {}
 
+    /** The step's handler begins, and lasts until the step has finished. */
+    default void handling(Step step, Place place) {}
+
     default void read(Step step, Place place, Write value) {}
 
     /** The step has found a permit that nobody has taken. */

@@ -64,6 +64,12 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void handling(Step step, Place place) {
+        timeline.trace(() -> step + " runs its handler");
+        all.forEach(observer -> observer.handling(step, place));
+    }
+
+    @Override
     public void read(Step step, Place place, Write value) {
         timeline.trace(() -> step + " reads " + value);
         all.forEach(observer -> observer.read(step, place, value));

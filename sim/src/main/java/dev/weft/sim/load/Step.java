@@ -16,6 +16,8 @@ public final class Step {
         VISIT,
         /** A synchronized block on the object, run where the thread is. */
         BLOCK,
+        /** Only its handler, around the steps inside it. */
+        TRY,
         /** Library code: it has no polls and ignores interrupts. */
         COMPUTE,
         SLEEP,
@@ -81,8 +83,8 @@ public final class Step {
         return kind == Kind.CALL || kind == Kind.BLOCK;
     }
 
-    @Nullable
-    Step holdOn(int wanted) {
+    /** The step around this one, or this one, that first took that object's monitor. */
+    public @Nullable Step holdOn(int wanted) {
         return locks() && object == wanted ? hold : parent == null ? null : parent.holdOn(wanted);
     }
 

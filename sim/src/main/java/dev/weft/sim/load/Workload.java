@@ -161,6 +161,44 @@ public final class Workload {
         return plan;
     }
 
+    /**
+     * Starts a thread that enters a block on the object and calls through the others. From the last it waits on the object, or
+     * sleeps. The block's body and each of those calls have a slow handler.
+     */
+    public Plan stayInBlock(Ref lock, List<Ref> through, boolean waits, MemberHost origin) {
+        Plan plan = blank();
+        int object = objects().indexOf(lock);
+        Step at = plan.root.add(Step.Kind.BLOCK, object).add(Step.Kind.TRY, -1);
+        at.handler = Step.Handler.SPIN;
+        for (Ref ref : through) {
+            at = at.add(Step.Kind.VISIT, objects().indexOf(ref));
+            at.handler = Step.Handler.SPIN;
+        }
+        if (waits) {
+            at.add(Step.Kind.CALL, object).add(Step.Kind.TAKE, object);
+        } else {
+            for (int i = 0; i < 100; i++) {
+                at.add(Step.Kind.SLEEP, -1).nanos = 100 * Timeline.MILLI;
+            }
+        }
+        launch(plan, origin);
+        return plan;
+    }
+
+    /** Starts a thread that sleeps at the end of the chain, and from there writes to the target under its monitor. */
+    public Plan writeFromEndOf(List<Ref> chain, long nanos, Ref target, MemberHost origin) {
+        Plan plan = blank();
+        Step at = plan.root;
+        for (Ref ref : chain) {
+            at = at.add(Step.Kind.VISIT, objects().indexOf(ref));
+        }
+        at.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        int object = objects().indexOf(target);
+        at.add(Step.Kind.CALL, object).add(Step.Kind.WRITE, object);
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that makes one call, with the object's monitor or without. */
     public Plan call(Ref ref, boolean locks, MemberHost origin) {
         Plan plan = new Plan(plans.size(), false);

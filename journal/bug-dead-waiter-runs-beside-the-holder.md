@@ -14,4 +14,4 @@ Find `history/01`. A model's test found it.
 
 **Why that limit gives way.** The handlers must run (`clients/06`), must run under the monitor, and come before the error. A holder may stay for any time, so all three cannot hold within 5 s. Lateness loses nothing.
 
-**Open.** If the monitor's own node is lost, nobody knows who had it. Living threads are kept out, but the handlers of its dead waiters and its dead holder can overlap: `waitersHandlersTakeTurnsAlsoIfTheMonitorsNodeIsLost`.
+If the monitor's own node is lost, see `bug-handlers-overlap-in-a-lost-monitor.md`.

@@ -14,4 +14,4 @@ Finds `history/04` and `clients/08`. A model's test found them.
 
 **A wrong turn.** The first version lost sight of a started thread that was fenced and still in its `finally`, and stopped the loop under it.
 
-**Open.** A member that is evicted and joins again does not list its old stuck threads: `aNodeThatHasJoinedAgainKeepsTheLocksOfItsStuckThreads`. The locks have mostly passed on by then.
+For a member that is evicted, see `bug-rejoined-process-forgets-its-stuck-threads.md`.

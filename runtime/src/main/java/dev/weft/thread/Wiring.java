@@ -196,7 +196,7 @@ final class Wiring implements Upcalls {
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
         callParts =
                 new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing);
-        threadParts = new ThreadParts(local, origin, joins, interrupts, loans, saveTracker);
+        threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, saveTracker);
         fencing.viewChanged(local.view());
     }
 

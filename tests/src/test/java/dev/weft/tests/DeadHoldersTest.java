@@ -247,14 +247,18 @@ class DeadHoldersTest {
         Faults.pause(node);
         retrying(onIt::node);
         Faults.resume(node);
-        retrying(() -> Stream.generate(Box::fresh)
-                .filter(box -> box.node().equals(node))
-                .findFirst()
-                .isPresent());
+        boxOn(node);
     }
 
+    private static Box boxOn(String node) throws Exception {
+        return retrying(() -> Stream.generate(Box::fresh)
+                .filter(box -> box.node().equals(node))
+                .findFirst()
+                .orElseThrow());
+    }
+
+    /** history/04: a living thread has the lock when the node joins again, and is the last to get it. */
     @Test
-    @KnownBug("history/04")
     void aNodeThatHasJoinedAgainKeepsTheLocksOfItsStuckThreads() throws Exception {
         List<Box> boxes = Box.apart(2);
         Box lock = boxes.get(0);
@@ -267,17 +271,32 @@ class DeadHoldersTest {
         while (!stuckIn.call(() -> LIBRARY.hasQueuedThreads())) {
             Thread.sleep(10);
         }
-        pauseUntilEvicted(node, stuckIn);
+        LogicalThread<Long> newcomer;
+        Faults.pause(node);
         try {
-            assertThatThrownBy(() -> Weft.start(lock::count).join(Duration.ofSeconds(1)))
-                    .isInstanceOf(TimeoutException.class);
+            retrying(stuckIn::node);
+            synchronized (lock) {
+                Faults.resume(node);
+                boxOn(node);
+                assertThat(Faults.hasStuckThreads()).isTrue();
+                newcomer = Weft.start(lock::count);
+                Thread.sleep(300);
+            }
+            for (LogicalThread<Long> rival : List.of(newcomer, Weft.start(lock::count))) {
+                assertThatThrownBy(() -> rival.join(Duration.ofMillis(500))).isInstanceOf(TimeoutException.class);
+            }
         } finally {
-            Faults.kill(node);
+            Faults.resume(node);
+            boxOn(node).call(() -> {
+                LIBRARY.release();
+                return 0;
+            });
         }
+        assertThat(newcomer.join(EVENTUALLY)).isZero();
     }
 
+    /** history/01 */
     @Test
-    @KnownBug("history/01")
     void waitersHandlersTakeTurnsAlsoIfTheMonitorsNodeIsLost() throws Exception {
         Box dock = Box.fresh();
         String node = dock.node();

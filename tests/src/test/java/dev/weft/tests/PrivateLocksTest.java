@@ -11,7 +11,6 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -114,6 +113,29 @@ class PrivateLocksTest {
             }
         }
 
+        @SuppressWarnings("WaitNotInLoop") // a loop would hide an early return
+        boolean awaitSignal() {
+            fair.lock();
+            try {
+                order.add("waiter");
+                never.awaitUninterruptibly();
+                order.add("woken");
+                return Thread.interrupted();
+            } finally {
+                fair.unlock();
+            }
+        }
+
+        void signal() {
+            fair.lock();
+            try {
+                order.add("signal");
+                never.signal();
+            } finally {
+                fair.unlock();
+            }
+        }
+
         List<String> order() {
             fair.lock();
             try {
@@ -209,7 +231,20 @@ class PrivateLocksTest {
     }
 
     @Test
-    @KnownBug("uninterruptible-waiter")
+    void anInterruptDoesNotEndAnUninterruptibleWait() throws Exception {
+        Table table = Table.fresh();
+        LogicalThread<Boolean> waiter = Weft.start(table::awaitSignal);
+        while (table.order().isEmpty()) {
+            Thread.sleep(10);
+        }
+        waiter.interrupt();
+        Thread.sleep(100); // it would have woken by now
+        table.signal();
+        assertThat(waiter.join(EVENTUALLY)).as("interrupted").isTrue();
+        assertThat(table.order()).containsExactly("waiter", "signal", "woken");
+    }
+
+    @Test
     void anUninterruptibleWaiterDoesNotKeepADeadHoldersObjectOutOfService() throws Exception {
         Table table = Table.fresh();
         Weft.start(() -> {

@@ -99,6 +99,10 @@ public final class Monitors {
             }
             grant(segment, resident);
         } else if (resident.holder() != segment && segment.monitors.awaited() == null) {
+            if (segment.death() == null && resident.holder().death() == null && heldByStuckThread.test(resident.ref)) {
+                local.retryLater(segment); // it passed on while that thread's member was evicted; the queue must end
+                return false;
+            }
             resident.putInLine(segment, Place.QUEUED);
             meters.contends(segment, resident);
             if (segment.frame() != null) {

@@ -45,6 +45,11 @@ public final class Faults {
         return ask("evictions", "");
     }
 
+    /** Whether the controllers list a dead thread that has not stopped. */
+    public static boolean hasStuckThreads() {
+        return Boolean.parseBoolean(ask("stuck", ""));
+    }
+
     /** Starts another client, which runs a method that takes no arguments. */
     public static void spawn(String client, Class<?> type, String method) {
         ask("spawn", client, type.getName(), method);

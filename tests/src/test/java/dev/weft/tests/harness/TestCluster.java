@@ -168,6 +168,11 @@ public final class TestCluster implements AutoCloseable {
                             .toList();
                 }
             }
+            case "stuck" -> {
+                try (Admin admin = Admin.connect(local.config())) {
+                    return !admin.status(Command.PATIENCE).stuck().isEmpty();
+                }
+            }
             default -> throw new IllegalArgumentException(words[0]);
         }
         return "";

@@ -4,8 +4,8 @@ Models' tests found both.
 
 - **How it showed.** A gave back a permit from an earlier call while B had borrowed one, and after a crash one was gone for good. And a permit that another thread released under the monitor came back twice if the acquirer's call then failed.
 - **Cause.** Permits have no owner. Any release outside a hold was taken to repay the oldest loan, and none under a hold was, since that hold might be undone.
-- **Fix.** No other thread's release ends a loan whose method releases that same field in a `finally` with no condition. A holder's release ends other loans at once, and an undoing of the hold lends the permit again, before it compares the state.
+- **Fix.** No other thread's release ends a loan whose method releases that same field in a `finally` with no condition. A holder's release ends at once the loans that have no handler, and an undoing of the hold lends the permit again, before it compares the state.
 - **Tests.** `DeadHoldersTest.aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay` and `aPermitThatAnotherThreadHasReleasedUnderTheMonitorIsNotGivenBackAgain`, seen failing. `BesideAHolderTest.aPermitThatACallHasOnlyBorrowedIsSavedAsFree` covers the undoing.
 - **Cost.** An uncontended lock at each acquire.
-- **Wrong guess.** Ending the loan when the holder's frame ends is too early: its save may still be refused.
+- **Wrong guess.** Ending the loan when the holder's frame ends is too early: its save may still be refused. And at first a holder ended loans with a conditional `finally` too, which lost a permit that 0.3.0 kept (`recheck3/04`, by a model's test; `DeadHoldersTest.aHoldersReleaseEndsNoLoanThatAHandlerMayRepay`).
 - **Left.** Where the borrower's `finally` has a condition or calls a helper, nothing shows whose permit another caller gives back. It is taken for the borrower's, so a crash can still leave one permit too few: `DeadHoldersTest.norOneThatItsBorrowersHelperWillRepay`.

@@ -34,6 +34,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -401,6 +402,17 @@ class DeadHoldersTest {
             }
         }
 
+        void useOneIfFreeAndStay(Box arrived) throws Exception {
+            boolean got = permits.tryAcquire();
+            try {
+                arrived.awaitCount(arrived.add(1) + 1);
+            } finally {
+                if (got) {
+                    permits.release();
+                }
+            }
+        }
+
         synchronized void giveBackAsHolder() {
             permits.release();
         }
@@ -436,29 +448,37 @@ class DeadHoldersTest {
     /** core3/09 */
     @Test
     void aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay() throws Exception {
-        assertThat(freeAfterACrash(false)).isEqualTo(2);
+        assertThat(freeAfterACrash(Pool::useOneAndStay, Pool::giveBack)).isEqualTo(2);
     }
 
     @Test
     @KnownBug("core3/09")
     void norOneThatItsBorrowersHelperWillRepay() throws Exception {
-        assertThat(freeAfterACrash(true)).isEqualTo(2);
+        assertThat(freeAfterACrash(Pool::useOneThroughAHelperAndStay, Pool::giveBack))
+                .isEqualTo(2);
     }
 
-    private static int freeAfterACrash(boolean throughAHelper) throws Exception {
+    /** recheck3/04 */
+    @Test
+    void aHoldersReleaseEndsNoLoanThatAHandlerMayRepay() throws Exception {
+        assertThat(freeAfterACrash(Pool::useOneIfFreeAndStay, Pool::giveBackAsHolder))
+                .isEqualTo(2);
+    }
+
+    private interface Borrowing {
+        void run(Pool pool, Box arrived) throws Exception;
+    }
+
+    private static int freeAfterACrash(Borrowing borrowing, Consumer<Pool> giveBack) throws Exception {
         Box arrived = Box.fresh();
         Pool pool = Weft.get(Pool.class, UUID.randomUUID().toString());
         pool.reserve();
         Weft.start(() -> {
-            if (throughAHelper) {
-                pool.useOneThroughAHelperAndStay(arrived);
-            } else {
-                pool.useOneAndStay(arrived);
-            }
+            borrowing.run(pool, arrived);
             return true;
         });
         arrived.awaitCount(1);
-        pool.giveBack();
+        giveBack.accept(pool);
         Faults.kill(pool.node());
         return retrying(pool::free).getFirst();
     }

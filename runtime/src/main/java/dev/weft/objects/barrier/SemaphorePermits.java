@@ -65,9 +65,15 @@ public final class SemaphorePermits {
                 });
     }
 
+    /** Nothing shows whose permit a release is for. A holder's is taken for another call's only if that has no handler for it. */
     private static boolean mayRepay(@Nullable Frame releaser, Frame borrower, Semaphore semaphore) {
-        return (releaser != null && releaser.segment == borrower.segment)
-                || !Objects.equals(handlersOf(borrower, semaphore), ALWAYS_RETURNED);
+        if (releaser != null && releaser.segment == borrower.segment) {
+            return true;
+        }
+        int handlers = Objects.requireNonNullElse(handlersOf(borrower, semaphore), NO_HANDLER);
+        return releaser != null && outlastsHold(borrower, releaser)
+                ? handlers == NO_HANDLER
+                : handlers != ALWAYS_RETURNED;
     }
 
     private static boolean outlastsHold(Frame borrower, Frame releaser) {

@@ -20,6 +20,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -979,6 +980,12 @@ class BesideAHolderTest {
             return taken.subList(0, 2);
         }
 
+        List<String> takeTwoInABlock() {
+            synchronized (this) {
+                return takeTwo();
+            }
+        }
+
         synchronized void takeAndThrow() {
             items.removeFirst();
             throw new Unsendable();
@@ -1010,6 +1017,17 @@ class BesideAHolderTest {
         }
         Faults.kill(store.node());
         assertThat(retrying(store::show)).isEqualTo("[c]");
+    }
+
+    /** A refusal says that nothing was changed. An error of another kind would not. */
+    @Test
+    @KnownBug("refused-after-a-block")
+    void aCallWhoseBlockHasWrittenIsNotRefusedUnlessThatIsUndone() {
+        Store store = Weft.get(Store.class, tag);
+        assertThatThrownBy(store::takeTwoInABlock)
+                .satisfiesAnyOf(
+                        thrown -> assertThat(thrown).isNotInstanceOf(RefusedError.class),
+                        _ -> assertThat(store.show()).isEqualTo("[a, b, c]"));
     }
 
     @Shared

@@ -11,6 +11,7 @@ import dev.weft.local.Role;
 import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +86,42 @@ class LostDisksTest {
             }
             client.send("go");
             client.awaitLine("failed");
+        }
+    }
+
+    /** The new node has the write, but is down. Nothing that runs has heard of that node. */
+    @Test
+    @Tag("long")
+    @KnownBug("all-witnesses-old")
+    void oldControllersAndAnOldNodeServeNothingThatALaterNodeHasOverwritten(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = TestCluster.start("old-witnesses", 1)) {
+            LocalCluster local = cluster.local();
+            List<LocalProcess> first = local.processes();
+            cluster.run(Add.class).awaitSuccess();
+            first.forEach(process -> local.pause(process.name()));
+            first.forEach(process -> Folders.copy(process.dataDir(), folder.resolve(process.name())));
+            first.forEach(process -> local.resume(process.name()));
+            local.addNodes(1);
+            cluster.awaitBalance(2);
+            assertThat(cluster.run(Add.class).awaitSuccess()).contains("found 1");
+            local.down();
+            for (LocalProcess process : first) {
+                Folders.delete(process.dataDir());
+                Folders.copy(folder.resolve(process.name()), process.dataDir());
+                local.start(process.name());
+            }
+            assertThat(cluster.run(Add.class).awaitSuccess()).doesNotContain("found 1");
+        }
+    }
+
+    static class Add {
+        public static void main(String[] args) throws InterruptedException {
+            Box box = Weft.get(Box.class, "moved");
+            try {
+                System.out.println("found " + (Weft.start(() -> box.add(1)).join() - 1));
+            } catch (ExecutionException e) {
+                assertThat(e).hasCauseInstanceOf(ThreadFailedError.class);
+            }
         }
     }
 

@@ -71,7 +71,7 @@ public final class SemaphorePermits {
             return true;
         }
         int handlers = Objects.requireNonNullElse(handlersOf(borrower, semaphore), NO_HANDLER);
-        return releaser != null && outlastsHold(borrower, releaser)
+        return (releaser != null && outlastsHold(borrower, releaser))
                 ? handlers == NO_HANDLER
                 : handlers != ALWAYS_RETURNED;
     }

@@ -9,6 +9,11 @@ Find `helper-order`, by a model's test. 0.2.0 did not have the bug.
 **Fix.** It has the hash of the whole application, as other sorted collections do. Following the classes that the comparator names would miss those that it reaches by an interface.
 More loads now compare shared keys, so [long chains of them](bug-ring-of-shared-keys-never-loads.md) had to load whatever their order calls.
 
-**Test.** `ReloadingTest.sharedKeysAreSortedAnewAfterAnEditOfOnlyAHelperClass`.
+That first fix called the keys after any edit, and after an upgrade from 0.3.0. A load then waited for a key's holder, and made a deleted key anew (`recheck4/04`). The head now has both hashes. While the nearest classes are the same,
+the order is only probed: each call is answered from the key's saved state, or not at all. The keys are really called only if a pair is found misplaced. Libraries' tables are probed so too, and views are not listed, since that ran a filter's predicate.
 
-**Cost.** After any upgrade, each load of such a collection calls its keys until it is saved again. So does reading one in a call to or from an embedded client.
+**Tests.** `ReloadingTest.sharedKeysAreSortedAnewAfterAnEditOfOnlyAHelperClass` and `anUnrelatedEditMakesNoLoadWaitForAKeyOrMakeOneOrRunAViewsPredicate`.
+
+**Limit.** A probe cannot ask a key whose order changes its state, or reads what a load hook sets. If all keys are such, an edit of only a helper is not noticed.
+
+**Cost.** After any upgrade, each load of such a collection reads its keys' saved states until it is saved again. So does reading one in a call to or from an embedded client.

@@ -1,14 +1,12 @@
-# An interning readResolve dropped saved fields
+# An interning readResolve drops saved fields
 
-A model's test noted it, beside the finds under `field`.
+Open, as `interned-value`. A model's test noted it, beside the finds under `field`.
 
-**How it showed.** A pooled value whose counter had been set to 3 loaded with 0.
+**How it shows.** A pooled value whose counter had been set to 3 loads with 0.
 
-**Cause.** The load took the pool's instance in place of the copy, whatever each held.
+**Cause.** The load takes the pool's instance in place of the copy, whatever each holds, as Java's serialisation does.
 
-**Fix.** If they differ in a changeable field of plain values, or a collection of those, the copy stays. Identity and data cannot both be kept, short of writing into an instance that the whole process shares. So the acknowledged write comes first.
-A static's one instance is still taken as it is, and so is what the hook gives for a class with transient fields.
+**Tried, and undone.** I kept the copy where the two differed in a changeable field that did not look like a cache. A value with a memo then lost its identity with no edit and no fault, and a map missed it (`recheck4/06`).
+Neither the values nor the code tell data from a cache for sure. Writing the fields into the pool's instance would change it for every other object in the process.
 
-**Test.** `FidelityTest.anInternedValueKeepsWhatWasWrittenToIt`.
-
-**Cost.** Such a copy is not `==` to the pool's instance.
+**Test.** `UnnoticedEditsTest.anInternedValueKeepsWhatWasWrittenToIt`, which is expected to fail.

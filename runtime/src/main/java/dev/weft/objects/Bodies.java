@@ -109,6 +109,11 @@ final class Bodies implements Application {
     }
 
     @Override
+    public boolean isProbe(byte[] request) {
+        return Messages.mayBeProbe(request) && new In(request).i64() != TimerCalls.FIRE;
+    }
+
+    @Override
     public boolean hasComputedFields(Object body) {
         return Identity.require(body).hasAddedFields();
     }

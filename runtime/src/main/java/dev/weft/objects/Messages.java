@@ -25,6 +25,9 @@ final class Messages {
     /** Follows a request's ID if the call is made to hash or compare a key. No graph begins so. */
     private static final byte FOR_KEYS = 0;
 
+    /** The same, for {@link KeyUse#PROBE}. */
+    private static final byte PROBE = Byte.MAX_VALUE;
+
     private static final byte[] NOTHING_REPLY = {NOTHING};
 
     static final Object[] NO_ARGUMENTS = {};
@@ -40,7 +43,7 @@ final class Messages {
     byte[] request(Operation operation, @Nullable Object[] arguments) {
         Out out = scratch.take().i64(operation.id);
         if (KeyUse.current() != KeyUse.NONE) {
-            out.u8(FOR_KEYS);
+            out.u8(KeyUse.current() == KeyUse.PROBE ? PROBE : FOR_KEYS);
         }
         if (arguments.length > 0) {
             for (int i = 0; i < arguments.length; i++) {
@@ -54,15 +57,26 @@ final class Messages {
     /** Reads what follows the ID. */
     @Nullable
     Object[] arguments(In request) {
-        if (isForKeys(request)) {
+        if (keyUse(request) != KeyUse.NONE) {
             request.skip(1);
         }
         return request.remaining() == 0 ? NO_ARGUMENTS : Workers.received(values.read(request));
     }
 
     /** Looks at what follows the ID. */
-    static boolean isForKeys(In request) {
-        return request.remaining() > 0 && request.array()[request.position()] == FOR_KEYS;
+    static KeyUse keyUse(In request) {
+        return request.remaining() == 0
+                ? KeyUse.NONE
+                : switch (request.array()[request.position()]) {
+                    case FOR_KEYS -> KeyUse.SEARCH;
+                    case PROBE -> KeyUse.PROBE;
+                    default -> KeyUse.NONE;
+                };
+    }
+
+    /** A request that is no operation's may have any byte after its ID. */
+    static boolean mayBeProbe(byte[] request) {
+        return request.length > Long.BYTES && request[Long.BYTES] == PROBE;
     }
 
     byte[] returned(@Nullable Object value, String what) {

@@ -62,7 +62,7 @@ final class Peeks {
         if (SILENCE.isBound()) {
             SILENCE.get().any = true;
             SILENCE.get().anyButKeyMethods |= !Reads.isKeyMethod(operation.member());
-            SILENCE.get().anyButForOrder |= KeyUse.current() != KeyUse.ORDER;
+            SILENCE.get().anyButForOrder |= KeyUse.current() != KeyUse.ORDER && KeyUse.current() != KeyUse.PROBE;
             throw new CutOff();
         }
     }
@@ -73,7 +73,7 @@ final class Peeks {
         In in = new In(request);
         Operation operation = type.operation(in.i64());
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
-        KeyUse use = Messages.isForKeys(in) ? KeyUse.SEARCH : KeyUse.NONE;
+        KeyUse use = Messages.keyUse(in);
         if (state.length == 0) {
             return operation != null && reads != null && reads.only() && use != KeyUse.NONE
                     ? peekAbsent(new Identity(type, ref), operation, reads, in)

@@ -9,7 +9,6 @@ import dev.weft.values.format.Text;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.identity.Constants;
 import dev.weft.wire.Out;
-import java.io.Serializable;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -286,39 +285,5 @@ class FidelityTest {
         old.bytes(new TypeLayout(TypeLayout.Form.VALUE, Logger.class.getName()).toBytes());
         assertThat(codecs.load(Job.class, old.bytes(text("job").toBytes()).toBytes()).log.lines)
                 .isEmpty();
-    }
-
-    @SuppressWarnings("serial")
-    static final class Marker implements Serializable {
-        static final Map<String, Marker> POOL = new HashMap<>();
-
-        final String name;
-        final List<String> notes = new ArrayList<>();
-        int uses;
-
-        private Marker(String name) {
-            this.name = name;
-        }
-
-        static Marker of(String name) {
-            return POOL.computeIfAbsent(name, Marker::new);
-        }
-
-        @SuppressWarnings("UnusedMethod")
-        private Object readResolve() {
-            return of(name);
-        }
-    }
-
-    @Test
-    void anInternedValueKeepsWhatWasWrittenToIt() {
-        Marker.of("counted").uses = 3;
-        Marker.of("noted").notes.add("fragile");
-        byte[] state = codecs.saveHolding(List.of(Marker.of("counted"), Marker.of("noted"), Marker.of("plain")));
-        Marker.POOL.clear();
-        List<?> loaded = (List<?>) codecs.load(Codecs.Holder.class, state).held;
-        assertThat(((Marker) loaded.get(0)).uses).isEqualTo(3);
-        assertThat(((Marker) loaded.get(1)).notes).containsExactly("fragile");
-        assertThat(loaded.get(2)).isSameAs(Marker.of("plain"));
     }
 }

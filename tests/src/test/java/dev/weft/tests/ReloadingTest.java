@@ -113,6 +113,26 @@ class ReloadingTest {
                 }
             }
 
+            @Shared class Truck implements Comparable<Truck> {
+                int number, inspections;
+                static Truck at(int i) { return Weft.get(Truck.class, "" + i); }
+                synchronized Truck numbered(int given) { number = given; return this; }
+                synchronized int number() { return number; }
+                synchronized boolean inspect() { return ++inspections > 0; }
+                public int compareTo(Truck other) { return number() - other.number(); }
+                synchronized int plan(Depot depot) {
+                    try { return Weft.start(depot::count).join(java.time.Duration.ofSeconds(20)); }
+                    catch (Exception e) { throw new IllegalStateException(e); }
+                }
+            }
+            @Shared class Depot {
+                List<Set<Truck>> sets;
+                synchronized void fill(List<Truck> all) {
+                    sets = List.of(new TreeSet<>(all), ImmutableSortedSet.copyOf(all), Sets.filter(new HashSet<>(all), Truck::inspect));
+                }
+                synchronized int count() { return sets.size(); }
+            }
+
             public class App {
                 static void print(String label, Supplier<Object> answer) {
                     try {
@@ -126,6 +146,8 @@ class ReloadingTest {
                     if (args[0].equals("write")) {
                         Weft.get(League.class, "itself").fill(new ByItself());
                         Weft.get(League.class, "helper").fill(new ByHelper());
+                        Weft.get(Depot.class, "d").fill(IntStream.of(1, 2, 3).mapToObj(i -> Truck.at(i).numbered(i)).toList());
+                        Weft.delete(Truck.class, "3");
                         Weft.get(Offer.class, "plain").set("1200");
                         Weft.get(Offer.class, "comma").set("1,200");
                         for (int i = 0; i < 2100; i++) Town.at(i).connect(Town.at(i + 1));
@@ -136,6 +158,8 @@ class ReloadingTest {
                     print("plain", Weft.get(Offer.class, "plain")::amount);
                     print("comma", Weft.get(Offer.class, "comma")::amount);
                     if (args[0].equals("read")) {
+                        print("depot", () -> Truck.at(1).plan(Weft.get(Depot.class, "d"))
+                                + " " + Weft.exists(Truck.class, "3") + " " + Truck.at(1).inspections);
                         print("twice", Weft.get(Offer.class, "comma")::twice);
                         print("text", Weft.get(Offer.class, "comma")::text);
                         print("set again", Weft.get(Offer.class, "comma")::setAgain);
@@ -196,6 +220,12 @@ class ReloadingTest {
     @Test
     void norDoesAnInitialiserThatReadsWhatItLeftUnset() {
         assertThat(reloaded).containsPattern("twice: failed.*Offer.twice has had no value");
+    }
+
+    /** Shows recheck4/04. */
+    @Test
+    void anUnrelatedEditMakesNoLoadWaitForAKeyOrMakeOneOrRunAViewsPredicate() {
+        assertThat(reloaded).contains("depot: 3 false 0");
     }
 
     /** Shows tools/02. */

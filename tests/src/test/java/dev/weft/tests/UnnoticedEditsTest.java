@@ -102,6 +102,22 @@ class UnnoticedEditsTest {
                 .isEqualTo(REFUSED);
     }
 
+    @Test
+    @KnownBug("interned-value")
+    void anInternedValueKeepsWhatWasWrittenToIt() throws Exception {
+        String members = """
+                static class Tag implements java.io.Serializable {
+                    static final Map<String, Tag> POOL = new HashMap<>();
+                    int uses;
+                    static Tag of() { return POOL.computeIfAbsent("only", _ -> new Tag()); }
+                    Object readResolve() { return of(); }
+                }
+                Tag tag = Tag.of();
+                { tag.uses = 3; }
+                """;
+        assertThat(read(members, members, "tag.uses", UnaryOperator.identity())).isIn("3", REFUSED);
+    }
+
     private String constant(String array) throws Exception {
         String members = "static final class Name { static final Name ROOT = new Name(); final byte[] text = " + array
                 + "; } Name name = Name.ROOT;";

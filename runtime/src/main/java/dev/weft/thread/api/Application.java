@@ -47,6 +47,11 @@ public interface Application {
         return null;
     }
 
+    /** Whether the request must be answered by {@link #peek}, or not at all. */
+    default boolean isProbe(byte[] request) {
+        return false;
+    }
+
     default ThreadContext context() {
         return ThreadContext.NONE;
     }

@@ -53,6 +53,9 @@ public final class Invocations {
 
     byte[] invoke(ThreadSegment segment, ResidentObject resident, Route route, byte[] request) {
         try {
+            if (app.isProbe(request)) {
+                return probe(segment, resident, request);
+            }
             if (segment.isInsideLoad()) {
                 byte[] reply = entries.exists(segment, resident)
                         ? bodies.peek(segment, resident, request)
@@ -101,6 +104,19 @@ public final class Invocations {
             }
         }
         return app.peek(resident.ref, Bytes.NONE, request, false);
+    }
+
+    private byte[] probe(ThreadSegment segment, ResidentObject resident, byte[] request) {
+        byte[] state = null;
+        if (entries.exists(segment, resident)) {
+            try (var _ = segment.loop().lock()) {
+                state = resident.exists() ? resident.state() : null;
+            }
+        }
+        byte[] reply = state == null ? null : app.peek(resident.ref, state, request, true);
+        return reply != null
+                ? reply
+                : app.failure(new IllegalStateException(resident.ref + " cannot answer from its saved state"));
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */

@@ -44,6 +44,11 @@ public final class CodeHashes {
         APPLICATIONS.put(loader, digest.hashCode());
     }
 
+    /** Changes with an edit of the class or a superclass. A lambda has that of its class. */
+    public static int ofClass(Class<?> type) {
+        return HASHES.get(type);
+    }
+
     /** Changes with an edit of the class or a superclass, or of any class of a declared loader. A lambda has that of its class. */
     public static int ofApplication(Class<?> type) {
         return WITH_LOADER.get(type);

@@ -8,7 +8,13 @@ public enum KeyUse {
     SEARCH,
 
     /** Checking the order of a collection that is complete without that. */
-    ORDER;
+    ORDER,
+
+    /**
+     * Looking whether an edit has disturbed them, which it seldom has. So a call on a shared key must not wait, load it or make it: it
+     * is answered from the key's saved state, or throws IllegalStateException.
+     */
+    PROBE;
 
     private static final ScopedValue<KeyUse> CURRENT = ScopedValue.newInstance();
 

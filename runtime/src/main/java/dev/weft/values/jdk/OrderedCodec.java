@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * that have changed stay where they were.
  *
  * <p>That order is wrong if the code behind it has been edited, so the head has a hash of that code. Where the hash differs or is
- * missing, the order is checked on the finished graph, and mended.
+ * missing, the order is checked on the finished graph, and mended. To compare shared keys is to call them, so for those the head begins with a
+ * hash of the nearest classes alone. While that is the same, the order is only {@linkplain KeyUse#PROBE probed}.
  */
 @SuppressWarnings("unchecked")
 public class OrderedCodec extends CollectionCodec {
@@ -66,8 +68,11 @@ public class OrderedCodec extends CollectionCodec {
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
         @Nullable Object[] parts = super.write(value, writer);
-        int hash = hashOfOrder(parts);
+        int hash = hashOfOrder(parts, CodeHashes::ofApplication);
         if (hash != 0) {
+            if (beginsWithShared(parts)) {
+                writer.out().i32(hashOfOrder(parts, CodeHashes::ofClass));
+            }
             writer.out().i32(hash);
         }
         return parts;
@@ -79,31 +84,42 @@ public class OrderedCodec extends CollectionCodec {
     }
 
     /** Zero if there is nothing to compare, or no code of the application's in sight. */
-    private int hashOfOrder(@Nullable Object[] parts) {
+    private int hashOfOrder(@Nullable Object[] parts, ToIntFunction<Class<?>> hash) {
         if (parts.length <= offset() + 1) {
             return 0;
         }
-        return hashOfCode(parts[offset()], 1) + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], MOST_WRAPPERS));
+        return hashOfCode(parts[offset()], hash, 1)
+                + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], hash, MOST_WRAPPERS));
     }
 
     /** The JDK's comparators wrap the application's functions. */
-    private static int hashOfCode(@Nullable Object value, int depth) {
+    private static int hashOfCode(@Nullable Object value, ToIntFunction<Class<?>> ofType, int depth) {
         if (value == null || depth == 0) {
             return 0;
         }
-        int hash = CodeHashes.ofApplication(value.getClass());
+        int hash = ofType.applyAsInt(value.getClass());
         if (value instanceof Comparator && Classes.isJdk(value.getClass())) {
             for (Field field : Fields.of(value.getClass())) {
-                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), depth - 1);
+                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), ofType, depth - 1);
             }
         }
         return hash;
     }
 
-    private boolean hasSameOrder(GraphNode node) {
+    private boolean mayHaveOtherOrder(GraphNode node) {
+        @Nullable Object[] parts = node.parts();
+        if (!beginsWithShared(parts)) {
+            return !hasHash(node, 0, CodeHashes::ofApplication);
+        }
+        return !hasHash(node, 0, CodeHashes::ofClass)
+                || (!hasHash(node, Integer.BYTES, CodeHashes::ofApplication)
+                        && KeyUse.PROBE.during(() -> hasMisplacedKey(node.value(), parts)));
+    }
+
+    private boolean hasHash(GraphNode node, int at, ToIntFunction<Class<?>> hash) {
         In head = node.head();
-        return head.remaining() == Integer.BYTES
-                && Bytes.i32(head.array(), head.position()) == hashOfOrder(node.parts());
+        return head.remaining() >= at + Integer.BYTES
+                && Bytes.i32(head.array(), head.position() + at) == hashOfOrder(node.parts(), hash);
     }
 
     @Override
@@ -127,7 +143,7 @@ public class OrderedCodec extends CollectionCodec {
         @Nullable Object[] saved = node.parts();
         @Nullable Object[] parts = saved;
         try {
-            if (!hasSameOrder(node)) {
+            if (mayHaveOtherOrder(node)) {
                 parts = KeyUse.ORDER.during(
                         () -> isOutOfOrder(node.value(), saved) ? sorted(node.value(), saved) : saved);
             }
@@ -142,17 +158,33 @@ public class OrderedCodec extends CollectionCodec {
         return true;
     }
 
-    /** A comparator that never answers 0 gives ties the same sign both ways round, so each pair is asked twice. */
     private boolean isOutOfOrder(Object collection, @Nullable Object[] parts) {
         List<@Nullable Object> keys = keys(collection, parts);
-        Comparator<@Nullable Object> order = order(parts);
         for (int i = 1; i < keys.size(); i++) {
-            Object before = keys.get(before(collection, i));
-            if (order.compare(before, keys.get(i)) > 0 && order.compare(keys.get(i), before) < 0) {
+            if (isMisplaced(collection, keys, i, order(parts))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** The same, but passes over the keys that cannot be compared. */
+    private boolean hasMisplacedKey(Object collection, @Nullable Object[] parts) {
+        List<@Nullable Object> keys = keys(collection, parts);
+        return IntStream.range(1, keys.size()).anyMatch(i -> {
+            try {
+                return isMisplaced(collection, keys, i, order(parts));
+            } catch (RuntimeException _) {
+                return false;
+            }
+        });
+    }
+
+    /** A comparator that never answers 0 gives ties the same sign both ways round, so each pair is asked twice. */
+    private static boolean isMisplaced(
+            Object collection, List<@Nullable Object> keys, int place, Comparator<@Nullable Object> order) {
+        Object before = keys.get(before(collection, place));
+        return order.compare(before, keys.get(place)) > 0 && order.compare(keys.get(place), before) < 0;
     }
 
     /** A save should make no call. */

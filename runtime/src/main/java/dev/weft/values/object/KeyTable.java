@@ -100,6 +100,21 @@ final class KeyTable {
         return keySet == null;
     }
 
+    /** Whether it only shows another set or map, which is checked by itself. One with an array or a list has keys of its own. */
+    boolean isView(Object table) {
+        boolean wraps = false;
+        for (FieldSlot slot : references) {
+            Object part = slot.get(table);
+            if (part instanceof List || (part != null && part.getClass().isArray())) {
+                return false;
+            }
+            wraps |= Modifier.isFinal(slot.field().getModifiers())
+                    && part != null
+                    && (part instanceof Map || part instanceof Set || maybeOf(part.getClass()) != null);
+        }
+        return wraps;
+    }
+
     boolean isSorted() {
         return comparator != null;
     }
@@ -154,7 +169,7 @@ final class KeyTable {
     List<@Nullable Object> missed(Object table, int mostKeys) {
         try {
             List<@Nullable Object> keys = keys(table, mostKeys);
-            keys.removeIf(key -> isFound(table, key, WRAPPERS) || !tiesWithItself(table, key));
+            keys.removeIf(key -> !isMissed(table, key));
             if (inverse != null && call(inverse, table) instanceof Map<?, ?> byValue) {
                 byValue.keySet().stream()
                         .filter(value -> !byValue.containsKey(value))
@@ -164,6 +179,15 @@ final class KeyTable {
         } catch (RuntimeException | StackOverflowError e) {
             KeyFaults.requireOwn(e);
             return List.of();
+        }
+    }
+
+    /** False also for a key that cannot be asked, such as a shared object that has been deleted. */
+    private boolean isMissed(Object table, @Nullable Object key) {
+        try {
+            return !isFound(table, key, WRAPPERS) && tiesWithItself(table, key);
+        } catch (RuntimeException _) {
+            return false;
         }
     }
 

@@ -1,12 +1,8 @@
 package dev.weft.values.object;
 
 import dev.weft.values.bytecode.ClassFiles;
-import dev.weft.values.bytecode.ConstantOrigins;
-import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.format.ValueException;
-import dev.weft.values.identity.Constants;
 import dev.weft.values.reflect.Classes;
-import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
 import java.io.IOException;
@@ -59,9 +55,6 @@ public final class SerialHooks {
 
     /** The static that has the one instance of a Scala {@code object}, if a copy might not equal that. */
     private final @Nullable Field module;
-
-    /** The saved fields that may differ between two instances which stand for one value. Threads may race to set it. */
-    private volatile @Nullable List<FieldSlot> changeable;
 
     private SerialHooks(Class<?> type) {
         this.type = type;
@@ -227,11 +220,7 @@ public final class SerialHooks {
         }
         try {
             Object resolved = resolveOnce(copy);
-            return resolved != null
-                            && resolved != copy
-                            && resolved.getClass() == type
-                            && resolved == resolveOnce(copy)
-                            && !hasOtherData(resolved, copy)
+            return resolved != null && resolved != copy && resolved.getClass() == type && resolved == resolveOnce(copy)
                     ? resolved
                     : copy;
         } catch (Error e) {
@@ -239,53 +228,6 @@ public final class SerialHooks {
         } catch (Throwable e) {
             return copy;
         }
-    }
-
-    /**
-     * Whether an instance from a pool lacks what has been written to the copy's original. Both cannot be kept, and the data comes
-     * before the identity. A static's one instance belongs to its process, with all that it holds.
-     */
-    private boolean hasOtherData(Object pooled, Object copy) {
-        if (Constants.maybeOwner(pooled) != null
-                || Arrays.stream(type.getDeclaredFields())
-                        .anyMatch(field -> Modifier.isStatic(field.getModifiers())
-                                && field.getType().isInstance(pooled)
-                                && Fields.read(field, null) == pooled)) {
-            return false;
-        }
-        List<FieldSlot> fields = changeable;
-        if (fields == null) {
-            boolean onlyCaches = ConstantOrigins.onlyCaches(type);
-            fields = Fields.of(type).stream()
-                    .filter(field -> !Modifier.isTransient(field.getModifiers())
-                            && !field.getName().equals(HashUse.of(type).cache()))
-                    .filter(field -> Modifier.isFinal(field.getModifiers())
-                            ? Classes.isAny(field.getType(), Collection.class, Map.class)
-                            : !onlyCaches)
-                    .map(FieldSlot::new)
-                    .toList();
-            changeable = fields;
-        }
-        return fields.stream().anyMatch(slot -> differ(slot.get(pooled), slot.get(copy)));
-    }
-
-    /** False for objects that go by identity, since a copy of one equals no other. */
-    private static boolean differ(@Nullable Object own, @Nullable Object copied) {
-        if (own instanceof Collection<?> one && copied instanceof Collection<?> other) {
-            return one.size() != other.size()
-                    || (other.stream().allMatch(SerialHooks::isPlain) && !one.containsAll(other));
-        }
-        if (own instanceof Map<?, ?> one && copied instanceof Map<?, ?> other) {
-            return differ(one.keySet(), other.keySet()) || differ(one.values(), other.values());
-        }
-        return (own == null || isPlain(copied)) && !Objects.equals(own, copied);
-    }
-
-    private static boolean isPlain(@Nullable Object value) {
-        return value == null
-                || (value instanceof Comparable
-                        && (value instanceof Enum || Classes.isJdk(value.getClass()))
-                        && !(value instanceof StringBuilder || value instanceof StringBuffer));
     }
 
     /** Whether it is an empty collection that Java's serialisation gives back as itself, as Guava's immutable ones. */

@@ -70,12 +70,12 @@ public final class StaleTables {
     public boolean mendEarly(int from, int to) {
         List<Integer> due = among(from, to, tried);
         due.forEach(tried::set);
-        return KeyUse.SEARCH.during(() -> mend(due, from, to));
+        return mend(due, from, to);
     }
 
     /** For the finished graph. Returns whether any table has been changed. */
     public boolean mend() {
-        return KeyUse.SEARCH.during(() -> mend(among(0, objects.size(), new BitSet()), 0, objects.size()));
+        return mend(among(0, objects.size(), new BitSet()), 0, objects.size());
     }
 
     /** Why the graph must be refused, as the last {@link #mend} found it. */
@@ -83,11 +83,13 @@ public final class StaleTables {
         return refusal;
     }
 
-    /** A table may have been resolved to an object that is none. */
+    /** A table may have been resolved to an object that is none. To list a view might run the application's functions. */
     private List<Integer> among(int from, int to, BitSet except) {
         List<Integer> found = new ArrayList<>();
         for (int at = doubtful.nextSetBit(from); at >= 0 && at < to; at = doubtful.nextSetBit(at + 1)) {
-            if (!except.get(at) && KeyTable.maybeOf(objects.get(at).getClass()) != null) {
+            if (!except.get(at)
+                    && KeyTable.maybeOf(objects.get(at).getClass()) != null
+                    && !KeyTable.of(objects.get(at)).isView(objects.get(at))) {
                 found.add(at);
             }
         }
@@ -104,13 +106,15 @@ public final class StaleTables {
         List<Object> stale = new ArrayList<>();
         for (int number : numbers) {
             Object table = objects.get(number);
-            if (TableRepair.isStale(table, mostKeys)) {
+            if (KeyUse.PROBE.during(() -> TableRepair.isStale(table, mostKeys))) {
                 stale.add(table);
-                refusal = refusal != null ? refusal : maybeBroken(table, ofOtherCode.get(number));
+                refusal = refusal != null
+                        ? refusal
+                        : KeyUse.PROBE.during(() -> maybeBroken(table, ofOtherCode.get(number)));
             }
         }
         before.restore((_, _) -> false);
-        return !stale.isEmpty() && new TableRepair(stale, before, mostKeys).run();
+        return !stale.isEmpty() && KeyUse.SEARCH.during(new TableRepair(stale, before, mostKeys)::run);
     }
 
     /** Null unless an edit is to blame for a key that it misses. */

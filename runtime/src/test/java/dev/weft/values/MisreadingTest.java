@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.naming.AppClasses;
+import dev.weft.values.naming.NumberedClass;
 import dev.weft.values.object.EvolvedCodec;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import javax.tools.ToolProvider;
 import org.assertj.core.api.AbstractThrowableAssert;
@@ -179,6 +183,27 @@ class MisreadingTest {
             String members = "public static Op<String> code = " + code + ";";
             refusedInACall(members, members.replace("Error", "RuntimeException"));
         }
+    }
+
+    /** Format 1 does not tell handlers apart. */
+    @Test
+    void aNewAnonymousClassDoesNotTakeThePlaceOfALoneOneOfFormat1() throws Exception {
+        String one = "new Op<String>() { public Object apply(String x) {"
+                + " try { return Integer.parseInt(x); } catch (Error e) { return 0; } } }";
+        String other = one.replace("Error", "RuntimeException");
+        assertThat(firstClassOfFormat1(one, one + ", " + one)).isEqualTo("Body$1");
+        assertThat(firstClassOfFormat1(one + ", " + other, one + ", " + other)).isEqualTo("Body$1");
+        assertThatThrownBy(() -> firstClassOfFormat1(one, other + ", " + one)).hasMessageContaining("mistaken");
+    }
+
+    private String firstClassOfFormat1(String before, String after) throws Exception {
+        String members = "Object[] all = {%s};";
+        Class<?> first =
+                version(members.formatted(before)).type.getClassLoader().loadClass("Body$1");
+        TypeLayout saved = new TypeLayout(TypeLayout.Form.OBJECT, "Body$1", NumberedClass.origin(first), "", List.of());
+        return new AppClasses(version(members.formatted(after)).type.getClassLoader())
+                .classOf(saved.asInFormat1())
+                .getName();
     }
 
     @Test

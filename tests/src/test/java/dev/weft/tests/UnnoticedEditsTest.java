@@ -70,13 +70,24 @@ class UnnoticedEditsTest {
                 .isIn("x", REFUSED);
     }
 
+    private String afterANewSwitch(String earlierLambdas) throws Exception {
+        String before = "interface Op extends IntPredicate, java.io.Serializable {} Op saved = List.<Op>of("
+                + earlierLambdas + "x -> switch (x) { case 1 -> true; default -> false; }).getLast();";
+        assertThat(read(before, before, "saved.test(1)", TypeLayout::asFirstWritten))
+                .isEqualTo("true");
+        String after = before.replace("of(", "of(x -> switch (x) { case 2 -> true; default -> false; }, ");
+        return read(before, after, "saved.test(1)", TypeLayout::asFirstWritten);
+    }
+
+    @Test
+    void theKeysOfALoneLambdasSwitchInWhatTheSecondReleaseWrote() throws Exception {
+        assertThat(afterANewSwitch("")).isIn("true", REFUSED);
+    }
+
     @Test
     @KnownBug("older-layouts")
-    void theKeysOfALambdasSwitchInWhatTheSecondReleaseWrote() throws Exception {
-        String before = "interface Op extends IntPredicate, java.io.Serializable {}"
-                + " Op saved = List.<Op>of(x -> switch (x) { case 1 -> true; default -> false; }).getLast();";
-        String after = before.replace("of(", "of(x -> switch (x) { case 2 -> true; default -> false; }, ");
-        assertThat(read(before, after, "saved.test(1)", TypeLayout::asFirstWritten))
+    void andThoseOfOneAmongSeveral() throws Exception {
+        assertThat(afterANewSwitch("x -> switch (x) { case 3 -> true; default -> false; }, "))
                 .isIn("true", REFUSED);
     }
 

@@ -237,7 +237,8 @@ public final class AppLambdas {
         List<String> same = bodies.keySet().stream()
                 .filter(name -> fits.test(bodies.getOrDefault(name, Code.NONE)))
                 .toList();
-        if (same.contains(site.bodyName)) {
+        // If it was alone in its method, any other that fits there is new, and may have taken its number.
+        if (same.contains(site.bodyName) && !site.unmistakable) {
             return site.bodyName;
         }
         List<String> near =

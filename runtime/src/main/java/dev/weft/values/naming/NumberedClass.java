@@ -87,17 +87,25 @@ public record NumberedClass(String name, List<String> marks, boolean isNamedByJa
             return saved.name();
         }
         for (String mark : marks) {
-            List<String> names = family.stream()
+            List<NumberedClass> fitting = family.stream()
                     .filter(member -> member.marks.contains(mark))
-                    .map(NumberedClass::name)
                     .toList();
-            if (names.size() == 1 || (names.size() > 1 && mark.equals(marks.getFirst()))) {
+            if (fitting.size() == 1
+                    || (fitting.size() > 1 && mark.equals(marks.getFirst()) && mayGoByNumber(fitting, marks))) {
+                List<String> names = fitting.stream().map(NumberedClass::name).toList();
                 return names.contains(saved.name()) ? saved.name() : names.getFirst();
             }
         }
         throw new ValueException(
                 "it holds the anonymous or local class " + saved.name() + ", which is gone, or has been edited"
                         + " and could be mistaken for another. Put that class back as it was, and use named classes in state");
+    }
+
+    /** Only a class that was alone in its place has that mark. Any other that fits is then new, and may have taken its number. */
+    private static boolean mayGoByNumber(List<NumberedClass> fitting, List<String> savedMarks) {
+        List<String> first = fitting.getFirst().marks;
+        return !savedMarks.contains(first.get(PLACE))
+                || fitting.stream().allMatch(member -> member.marks.equals(first));
     }
 
     /** Whether renumbering could give this class's name to another that was written in the same place. */
